@@ -13,8 +13,8 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /**
  * Orders a task with a restart's override after the independent writers of the paths that it has
@@ -24,7 +24,9 @@ public final class ReadConflicts {
   private ReadConflicts() {}
 
   public static long computePathId(String path) {
-    return UUID.nameUUIDFromBytes(path.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+    var checksum = new CRC32C();
+    checksum.update(path.getBytes(StandardCharsets.UTF_8));
+    return (long) path.hashCode() << Integer.SIZE | checksum.getValue();
   }
 
   /** Compares {@code task}, which has just succeeded, with the others as a reader and a writer. */

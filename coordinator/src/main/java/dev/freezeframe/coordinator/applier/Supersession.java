@@ -1,7 +1,9 @@
 package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptState;
@@ -13,6 +15,8 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.UnreapedAttempt;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -43,6 +47,7 @@ public final class Supersession {
     boolean undoesVisibleAttempt =
         plan.listAffectedTasks()
             .anyMatch(task -> run.getTask(task).getPhase() != TaskState.Phase.PENDING);
+    int[] rerunTasks = plan.listAffectedTasks().toArray();
     plan.suspended.stream()
         .forEach(
             task ->
@@ -57,6 +62,7 @@ public final class Supersession {
     plan.superseded.stream()
         .forEach(task -> replaceAttempt(run, task, plan.getCause(task), cluster));
     plan.stale.stream().forEach(task -> markStale(run, task));
+    countUpstreamRerun(run, rerunTasks, cluster);
     if (undoesVisibleAttempt) {
       RunHeader header = run.getHeader();
       run.setHeader(
@@ -68,6 +74,25 @@ public final class Supersession {
                       .filter(hit -> !plan.superseded.get(hit.getAttempt().getTask()))
                       .toList()));
     }
+  }
+
+  /** The timeouts of a receiver that goes on need not allow for two executions of another task. */
+  private static void countUpstreamRerun(Run run, int[] rerunTasks, ClusterState cluster) {
+    TaskGraph graph = run.getGraph();
+    if (!graph.hasChannels() || cluster.isRecordBeforeVersion3()) {
+      return;
+    }
+    BitSet waiting = new BitSet();
+    Reachability.addReachableTasks(
+        Arrays.stream(rerunTasks), run::listUnfinishedSuccessors, waiting);
+    waiting.stream()
+        .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
+        .filter(task -> graph.getSenders(task).length > 0)
+        .forEach(
+            task ->
+                run.updateAttempt(
+                    task,
+                    attempt -> attempt.setUpstreamRerunCount(attempt.getUpstreamRerunCount() + 1)));
   }
 
   /** Outdates the readers that a concurrent restart has computed from the previous graph. */

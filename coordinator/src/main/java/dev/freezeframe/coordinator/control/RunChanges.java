@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.epoch.DirectiveTracker;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
@@ -126,6 +127,7 @@ final class RunChanges {
             .setSaveRound(state.getSaveRound())
             .setAwaitsProducers(state.getUncommittedInputsCount() > 0)
             .setSuspended(state.getSuspended())
+            .setUpstreamRerunCount(state.getUpstreamRerunCount())
             .setTaskName(plan.getName())
             .setFollowsDisturbed(disturbedCount > 0)
             // A task with channels could wait for a frozen peer, and so defer the pause forever.
@@ -167,8 +169,7 @@ final class RunChanges {
       saved.setState(
           result.getEndpoint().getOutboundList().stream()
               .filter(outbound -> outbound.getReceiver() == channel.getReceiver())
-              // A lost sender has counters, but no log from which its messages could be read.
-              .filter(outbound -> outbound.hasLog() || outbound.getSentCount() == 0)
+              .filter(TaskStates::isReadable)
               .findFirst()
               .orElse(OutboundState.newBuilder().setReceiver(channel.getReceiver()).build()));
       // A worker can have hundreds of thousands of sources, and an empty log is never read.

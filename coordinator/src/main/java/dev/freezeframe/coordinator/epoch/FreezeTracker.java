@@ -154,10 +154,7 @@ public final class FreezeTracker implements StateListener {
           run,
           restart,
           (sender, receiver) -> {
-            // The receiver's timeout need not allow for two executions of its sender.
-            boolean exempt =
-                !run.getGraph().getTask(receiver).hasTimeoutMs()
-                    && freeze.round.hasConsumedNothing(sender, receiver);
+            boolean exempt = freeze.round.hasConsumedNothing(sender, receiver);
             if (exempt) {
               evidence.addUnconsumed(Identifiers.createChannelEnds(sender, receiver));
             }

@@ -2,11 +2,9 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
-import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.Digraph;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -30,7 +28,7 @@ final class WaitGraph {
    */
   BitSet findDownstreamTasks(IntStream roots) {
     BitSet downstream = new BitSet();
-    Reachability.addReachableTasks(roots, this::getUnfinishedSuccessors, downstream);
+    Reachability.addReachableTasks(roots, run::listUnfinishedSuccessors, downstream);
     return downstream;
   }
 
@@ -58,7 +56,7 @@ final class WaitGraph {
         findDownstreamTasks(roots).stream()
             .flatMap(
                 task ->
-                    getUnfinishedSuccessors(task)
+                    run.listUnfinishedSuccessors(task)
                         .filter(
                             successor -> componentsByTask[successor] != componentsByTask[task]));
     BitSet waiting = findDownstreamTasks(laterComponentEntries);
@@ -81,18 +79,5 @@ final class WaitGraph {
               .findComponents();
     }
     return components;
-  }
-
-  private IntStream getUnfinishedSuccessors(int task) {
-    TaskGraph graph = run.getGraph();
-    return IntStream.concat(
-            Arrays.stream(graph.getDependents(task)),
-            graph.getTask(task).getReceiversList().stream().mapToInt(Integer::intValue))
-        .filter(this::isUnfinished);
-  }
-
-  private boolean isUnfinished(int task) {
-    TaskState.Phase phase = run.getTask(task).getPhase();
-    return phase == TaskState.Phase.PENDING || phase == TaskState.Phase.ASSIGNED;
   }
 }

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -347,6 +348,19 @@ public final class Run {
    */
   public IntStream getTasksWithDiagnostics() {
     return tasksWithDiagnostics.stream();
+  }
+
+  /** Returns the unfinished dependents and receivers of {@code task}. */
+  public IntStream listUnfinishedSuccessors(int task) {
+    return IntStream.concat(
+            Arrays.stream(graph.getDependents(task)),
+            graph.getTask(task).getReceiversList().stream().mapToInt(Integer::intValue))
+        .filter(this::isUnfinished);
+  }
+
+  private boolean isUnfinished(int task) {
+    TaskState.Phase phase = getTask(task).getPhase();
+    return phase == TaskState.Phase.PENDING || phase == TaskState.Phase.ASSIGNED;
   }
 
   /** Returns the tasks whose visible result has {@code read_path_ids}. */

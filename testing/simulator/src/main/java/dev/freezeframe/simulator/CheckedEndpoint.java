@@ -66,6 +66,11 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
+  public void restartReceiveTimeouts() {
+    attempt.endpoint.restartReceiveTimeouts();
+  }
+
+  @Override
   public boolean isPolling() {
     return attempt.endpoint.isPolling();
   }

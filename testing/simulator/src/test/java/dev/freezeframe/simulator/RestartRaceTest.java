@@ -70,17 +70,6 @@ final class RestartRaceTest {
   }
 
   @Test
-  void receiverWithATimeoutIsNotSpared() {
-    scenario.addTask(CONNECT, sendTo(1), computeFor(10)).addReceivers(1);
-    scenario.addTask(CONNECT, computeFor(1), DRAIN).setTimeoutMs(60_000);
-    scenario.startRun();
-    scenario.freezeRun();
-    scenario.executeCommand(createRestart(0));
-    scenario.executeCommand(createResume());
-    assertThat(scenario.finishRun()).containsExactly(2, 2);
-  }
-
-  @Test
   void resumeThatCommitsFirstInvalidatesCutEvidence() {
     scenario.addTask(CONNECT, sendTo(1), computeFor(10)).addReceivers(1);
     scenario.addTask(CONNECT, computeFor(1), DRAIN);

@@ -93,6 +93,10 @@ public final class Attempt {
   private Optional<Termination> termination = Optional.empty();
   private AttemptResult result = AttemptResult.getDefaultInstance();
   private int saveRound;
+
+  /** The value of {@link #readTimeoutClock} from which the task's timeout counts. */
+  private Duration timeoutStart = Duration.ZERO;
+
   private boolean commandStarted;
   private boolean launchedByStep;
   private boolean keepsDisturbed = true;
@@ -128,6 +132,10 @@ public final class Attempt {
     if (next.getSuspended() != assignment.getSuspended()) {
       // The sandbox of a suspended attempt contains superseded outputs.
       ports.execution().setExecPermitted(!next.getSuspended());
+    }
+    if (next.getUpstreamRerunCount() > assignment.getUpstreamRerunCount()) {
+      timeoutStart = readTimeoutClock();
+      ports.endpoint().restartReceiveTimeouts();
     }
     assignment = next;
     breakpoints.releaseThrough(next.getReleasedHitOrdinal());
@@ -404,11 +412,12 @@ public final class Attempt {
 
   private Optional<Duration> findRemainingTime() {
     return assignment.hasTimeoutMs()
-        ? Optional.of(
-            Duration.ofMillis(assignment.getTimeoutMs())
-                .plusNanos(ports.endpoint().getFrozenSenderNanos())
-                .minus(clock.getElapsed()))
+        ? Optional.of(timeoutStart.plusMillis(assignment.getTimeoutMs()).minus(readTimeoutClock()))
         : Optional.empty();
+  }
+
+  private Duration readTimeoutClock() {
+    return clock.getElapsed().minusNanos(ports.endpoint().getFrozenSenderNanos());
   }
 
   private void saveResult() {

@@ -55,7 +55,7 @@ public interface TaskEndpoint {
    * is prepared and after it has terminated.
    *
    * @param onRecorded runs once the part needs no further backup, and receives the senders from
-   *     which the task has consumed a message or the end of the stream
+   *     which the task has consumed a message, the end of the stream or the expiry of a wait
    */
   void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded);
 
@@ -71,6 +71,9 @@ public interface TaskEndpoint {
   default long getFrozenSenderNanos() {
     return 0;
   }
+
+  /** Gives each waiting receive its whole timeout again. */
+  default void restartReceiveTimeouts() {}
 
   /** Returns whether the last receive that returned had reached its timeout. */
   boolean isPolling();

@@ -225,6 +225,10 @@ final class CallDispatcher {
     return descriptions;
   }
 
+  void restartReceiveTimeouts() {
+    calls.values().forEach(call -> call.startTimeoutNanos = timeoutTime.getElapsedNanos());
+  }
+
   long getReceiveWaitNanos() {
     return receiveWaitTime.getElapsedNanos();
   }
@@ -336,6 +340,9 @@ final class CallDispatcher {
       long waitedNanos = timeoutTime.getElapsedNanos() - call.startTimeoutNanos;
       long remainingNanos = receive.timeoutNanos().getAsLong() - waitedNanos;
       if (remainingNanos <= 0) {
+        if (receive.timeoutNanos().getAsLong() > 0) {
+          inbox.recordExpiredWait();
+        }
         return Reply.Status.TIMEOUT;
       }
       if (inbox.getFrozenSenders().isEmpty()) {

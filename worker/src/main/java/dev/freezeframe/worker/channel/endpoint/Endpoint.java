@@ -250,6 +250,13 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
+  public void restartReceiveTimeouts() {
+    synchronized (context) {
+      dispatcher.restartReceiveTimeouts();
+    }
+  }
+
+  @Override
   public boolean isPolling() {
     synchronized (context) {
       return dispatcher.isPolling();

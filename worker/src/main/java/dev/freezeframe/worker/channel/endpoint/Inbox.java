@@ -50,6 +50,7 @@ final class Inbox {
   private Epoch epoch = Epoch.ZERO;
   private Epoch lastEndEpoch = Epoch.ZERO;
   private boolean endConsumed;
+  private boolean hasExpiredWait;
   private boolean stopped;
 
   Inbox(WorkerContext context, Runnable onDeliverable) {
@@ -168,8 +169,14 @@ final class Inbox {
     return false;
   }
 
+  /** The task has learned that no sender has sent anything for a while. */
+  void recordExpiredWait() {
+    hasExpiredWait = true;
+  }
+
   List<Integer> getConsumedSenders() {
-    return List.copyOf(endConsumed ? senderNames.keySet() : consumedPullers.keySet());
+    return List.copyOf(
+        endConsumed || hasExpiredWait ? senderNames.keySet() : consumedPullers.keySet());
   }
 
   void addCounters(EndpointState.Builder state) {

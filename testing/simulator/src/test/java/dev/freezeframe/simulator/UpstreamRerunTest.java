@@ -1,0 +1,97 @@
+package dev.freezeframe.simulator;
+
+import static dev.freezeframe.simulator.Scenario.CONNECT;
+import static dev.freezeframe.simulator.Scenario.DRAIN;
+import static dev.freezeframe.simulator.Scenario.computeFor;
+import static dev.freezeframe.simulator.Scenario.sendTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.KnownIssue;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.worker.channel.endpoint.Request;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A task of 10 s is restarted after 7 s, while a receiver allows 15 s for it. */
+final class UpstreamRerunTest {
+  private static final int TIMEOUT_SECONDS = 15;
+
+  private final Scenario scenario = new Scenario();
+
+  @Test
+  void sparedReceiverGetsItsWholeTimeoutAgain() {
+    scenario.addTask(CONNECT, computeFor(10), sendTo(1)).addReceivers(1);
+    scenario.addTask(CONNECT, DRAIN).setTimeoutMs(TIMEOUT_SECONDS * 1000);
+
+    restartFirstTask();
+
+    assertThat(scenario.finishRun()).containsExactly(2, 1);
+  }
+
+  @Test
+  void receiverOfAPendingSenderGetsItsWholeTimeoutAgain() {
+    scenario.addTask(computeFor(10));
+    scenario.addTask(CONNECT, sendTo(2)).addDependencies(0).addReceivers(2);
+    scenario.addTask(CONNECT, DRAIN).setTimeoutMs(TIMEOUT_SECONDS * 1000);
+
+    restartFirstTask();
+
+    assertThat(scenario.finishRun()).containsExactly(2, 1, 1);
+  }
+
+  @Test
+  void waitingReceiveGetsItsWholeTimeoutAgain() {
+    scenario.addTask(CONNECT, computeFor(10), sendTo(1)).addReceivers(1);
+    scenario.addTask(CONNECT, receiveWithin(TIMEOUT_SECONDS));
+
+    restartFirstTask();
+
+    assertReceiverGetsTheMessage(1);
+  }
+
+  @Test
+  void receiverWhoseWaitHasExpiredIsNotSpared() {
+    scenario.addTask(CONNECT, computeFor(10), sendTo(1)).addReceivers(1);
+    scenario.addTask(CONNECT, receiveWithin(1), DRAIN);
+
+    restartFirstTask();
+
+    assertThat(scenario.finishRun()).containsExactly(2, 2);
+  }
+
+  @Test
+  @KnownIssue("upstream-rerun-expires-polling-receiver")
+  void receiverOfAPendingSenderCanAddUpShortWaits() {
+    scenario.addTask(computeFor(10));
+    scenario.addTask(CONNECT, sendTo(2)).addDependencies(0).addReceivers(2);
+    scenario.addTask(
+        Stream.concat(
+                Stream.of(CONNECT), Stream.generate(() -> receiveWithin(1)).limit(TIMEOUT_SECONDS))
+            .toArray(Instruction[]::new));
+
+    restartFirstTask();
+
+    assertReceiverGetsTheMessage(2);
+  }
+
+  private void restartFirstTask() {
+    scenario.startRun();
+    scenario.simulation.runFor(Duration.ofSeconds(7));
+    scenario.freezeRun();
+    scenario.executeCommand(Commands.createRestart(0));
+    scenario.executeCommand(Commands.createResume());
+  }
+
+  private void assertReceiverGetsTheMessage(int receiver) {
+    scenario.waitUntil(() -> scenario.getTask(receiver).getPhase() == TaskState.Phase.SUCCEEDED);
+    assertThat(scenario.getTask(receiver).getCurrent().getResult().getEndpoint().getInboundList())
+        .anyMatch(inbound -> inbound.getReceivedCount() == 1);
+  }
+
+  private static Instruction receiveWithin(int seconds) {
+    return new Instruction.Call(
+        new Request.Receive(1, OptionalLong.of(Duration.ofSeconds(seconds).toNanos())));
+  }
+}
