@@ -199,7 +199,7 @@ final class PartitionResolver {
             .filter(this::isPossible)
             .sorted(
                 Comparator.<Move, Boolean>comparing(move -> !pool.isPartitioned(move.worker()))
-                    .thenComparing(move -> -brokenLinkCounts.getOrDefault(move.worker(), 0L)))
+                    .thenComparingLong(move -> -brokenLinkCounts.getOrDefault(move.worker(), 0L)))
             .findFirst();
     if (chosen.isPresent() && !chosen.get().worker().equals(avoidedEnds.get(link))) {
       avoidedEnds.put(link, chosen.get().worker());
