@@ -2,7 +2,6 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -18,7 +17,6 @@ class WorkerPartitionIT {
   final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 4, "--slots", 1);
 
   @Test
-  @KnownIssue("worker-partition-hangs-channel")
   void runSucceedsAlthoughTheReceiverCannotConnectToItsSender() throws IOException {
     partitionWorkers(List.of("worker-1", "worker-2"), List.of("worker-1", "worker-2"));
     TaskProbe probe = cluster.createProbe();
