@@ -162,7 +162,7 @@ final class HelperPrograms {
     for (Command command : listCommands(List.of(script))) {
       List<String> words = command.words();
       clockFree &=
-          words.size() > 1 && List.of(".", "source").contains(words.getFirst())
+          (words.size() > 1 && List.of(".", "source").contains(words.getFirst()))
               ? shell
                   .readScript(expandWord(words.get(1)))
                   .filter(sourced -> isClockFree(new ScriptText(sourced)))

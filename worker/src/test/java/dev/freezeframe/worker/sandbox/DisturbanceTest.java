@@ -12,6 +12,7 @@ import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.KernelVersion;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.linux.UserSignal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -20,7 +21,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -474,22 +479,26 @@ class DisturbanceTest {
     }
   }
 
+  /** Each command has its own thread, so that its stop does not include the others' delays. */
   private void stopAndThaw(Duration length) throws Exception {
-    List<Long> heartbeatCounts = new ArrayList<>();
-    for (Case current : cases) {
-      current.task().stopSandbox();
-      heartbeatCounts.add(current.task().getHeartbeatCount());
-      LauncherFixture.sendSignal("USR1", current.task().listPids().getFirst());
+    List<Callable<Boolean>> stops = new ArrayList<>();
+    cases.forEach(current -> stops.add(() -> stopAndThaw(current.task(), length)));
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Future<Boolean> stop : executor.invokeAll(stops)) {
+        stop.get();
+      }
     }
+  }
+
+  private static boolean stopAndThaw(TestTask task, Duration length) throws Exception {
+    int shellPid = task.listPids().getFirst();
+    task.stopSandbox();
+    long heartbeatCount = task.getHeartbeatCount();
+    UserSignal.sendToPid(shellPid);
     Thread.sleep(length);
-    cases.forEach(current -> current.task().sandbox().thaw());
-    for (Case current : cases) {
-      long heartbeatCount = heartbeatCounts.removeFirst();
-      waitUntil(
-          () ->
-              current.task().exit().isDone()
-                  || current.task().getHeartbeatCount() > heartbeatCount);
-    }
+    task.sandbox().thaw();
+    waitUntil(() -> task.exit().isDone() || task.getHeartbeatCount() > heartbeatCount);
+    return true;
   }
 
   private void assertConclusions() throws Exception {
