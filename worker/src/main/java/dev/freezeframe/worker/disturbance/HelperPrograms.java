@@ -41,6 +41,7 @@ final class HelperPrograms {
   private static final Pattern BUILD_DRIVER = Pattern.compile("(.*/)?(g?make|ninja)");
 
   private final StoppedProcess shell;
+  private final List<StoppedProcess> processes;
   private final boolean countsTimeouts;
   private final Set<String> functionNames = new HashSet<>();
   private final Map<String, String> variables = new HashMap<>();
@@ -48,12 +49,13 @@ final class HelperPrograms {
 
   private boolean mayPassOnAlarm;
 
-  HelperPrograms(StoppedProcess shell) {
-    this(shell, /* countsTimeouts= */ false);
+  HelperPrograms(StoppedProcess shell, List<StoppedProcess> processes) {
+    this(shell, processes, /* countsTimeouts= */ false);
   }
 
   /** With {@code countsTimeouts}, whatever can start a timeout counts as a clock reader. */
-  HelperPrograms(StoppedProcess shell, boolean countsTimeouts) {
+  HelperPrograms(StoppedProcess shell, List<StoppedProcess> processes, boolean countsTimeouts) {
+    this.processes = processes;
     this.shell = shell;
     this.countsTimeouts = countsTimeouts;
   }
@@ -127,12 +129,30 @@ final class HelperPrograms {
     Optional<NativeFile> executable = NativeFile.readFile(shell.resolvePath(path));
     if (executable.isPresent()) {
       mayPassOnAlarm |=
-          !arguments.isEmpty()
-              && (executable.get().mayPassOnAlarm()
-                  || readArgumentScript(arguments).filter(ScriptText::mayPassOnAlarm).isPresent());
+          (executable.get().mayPassOnAlarm() && namesExistingProcess(arguments))
+              || readArgumentScript(arguments).filter(ScriptText::mayPassOnAlarm).isPresent();
       return NativeCode.isClockFree(executable.get()) ? 0 : 1;
     }
     return shell.readScript(path).map(this::countScriptReads).orElse(1);
+  }
+
+  /** Programs such as git import what a wrapper does, but no process takes their arguments. */
+  private boolean namesExistingProcess(List<String> arguments) {
+    Set<String> names = new HashSet<>();
+    for (String argument : arguments) {
+      if (argument.matches("\\$\\{?[@*].*")) {
+        return true;
+      }
+      names.add(getFileName(expandWord(argument).split(" ", -1)[0]));
+    }
+    // A script follows the name of its interpreter.
+    return processes.stream()
+        .flatMap(process -> process.readArguments().stream().limit(2))
+        .anyMatch(word -> !word.startsWith("-") && names.contains(getFileName(word)));
+  }
+
+  private static String getFileName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
   }
 
   private int countScriptReads(String source) {

@@ -47,7 +47,7 @@ final class Scripts {
         .findFirst()
         .orElseGet(
             () ->
-                new HelperPrograms(shell)
+                new HelperPrograms(shell, processes)
                     .findClockUse(scripts.stream().flatMap(Optional::stream).toList()));
   }
 
@@ -87,7 +87,9 @@ final class Scripts {
 
   ClockUse findPythonClockUse(StoppedProcess python) {
     return readPythonScript(python)
-        .map(script -> new HelperPrograms(python).findPythonClockUse(new ScriptText(script)))
+        .map(
+            script ->
+                new HelperPrograms(python, processes).findPythonClockUse(new ScriptText(script)))
         .orElse(UNREADABLE);
   }
 

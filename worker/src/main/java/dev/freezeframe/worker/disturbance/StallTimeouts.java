@@ -45,7 +45,7 @@ final class StallTimeouts {
   }
 
   private static boolean isTimeoutFree(String command, StoppedProcess process) {
-    return new HelperPrograms(process, /* countsTimeouts= */ true)
+    return new HelperPrograms(process, List.of(), /* countsTimeouts= */ true)
         .isClockFree(new ScriptText(command));
   }
 }

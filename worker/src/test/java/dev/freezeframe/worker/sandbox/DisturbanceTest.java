@@ -160,6 +160,7 @@ class DisturbanceTest {
     addCase(python + "os.system(\"seq 1\"); subprocess.run([\"ls\", os.sep])" + sleep, UNDISTURBED);
     addCase("launcher sleep 600", ".* launcher .* imports execvp");
     addCase("wrapper sleep 600; :", ".* its command 'wrapper sleep 600'");
+    addCase("wrapper true; sleep 600", UNDISTURBED);
     addCase("echo 'exec wrapper sleep 600' >a; sh a; :", ".* its command 'sh a'");
     addCase(
         "printf 'd%s' ate >a; echo '. ./a' >b; while sleep 600; do sh b; done",
