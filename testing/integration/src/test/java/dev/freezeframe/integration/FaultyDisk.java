@@ -83,6 +83,11 @@ final class FaultyDisk implements AutoCloseable {
         """);
   }
 
+  /** Makes every write block, or lets them continue. */
+  void setStalled(boolean isStalled) {
+    expectSuccess("fsfreeze %s \"$1\"".formatted(isStalled ? "--freeze" : "--unfreeze"));
+  }
+
   void restoreFreeSpace() {
     expectSuccess("rm \"$1/filler\"; sync -f \"$1\"");
   }

@@ -56,6 +56,7 @@ final class LeaderSession {
   private String leader = "";
   private String connectedRelay = "";
   private boolean lowDiskSpace;
+  private boolean requestsLease = true;
   private UnreachablePeers unreachablePeers = UnreachablePeers.getDefaultInstance();
   private long term;
   private long id;
@@ -176,12 +177,12 @@ final class LeaderSession {
 
   void setConnectedRelay(String relay) {
     connectedRelay = relay;
-    getNextReport().setLeaseRequest(createLeaseRequest());
+    requestLease();
   }
 
   void setLowDiskSpace(boolean isLow) {
     lowDiskSpace = isLow;
-    getNextReport().setLeaseRequest(createLeaseRequest());
+    requestLease();
   }
 
   /** The next heartbeat reports them. */
@@ -189,11 +190,25 @@ final class LeaderSession {
     unreachablePeers = peers;
   }
 
+  /** While it is false, the worker neither renews its lease nor accepts a new session. */
+  void setRequestsLease(boolean requests) {
+    requestsLease = requests;
+  }
+
+  private void requestLease() {
+    if (requestsLease) {
+      getNextReport().setLeaseRequest(createLeaseRequest());
+    }
+  }
+
   void sendHeartbeat() {
+    if (!requestsLease) {
+      return;
+    }
     switch (state) {
       case NONE -> {}
       case GREETED -> sendHello();
-      case ESTABLISHED -> getNextReport().setLeaseRequest(createLeaseRequest());
+      case ESTABLISHED -> requestLease();
     }
     if (state == State.NONE || ++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEATS) {
       connectedCoordinators.stream()
@@ -215,6 +230,9 @@ final class LeaderSession {
   }
 
   private void sendHello() {
+    if (!requestsLease) {
+      return;
+    }
     sendFrame(
         WorkerFrame.newBuilder()
             .setHello(

@@ -112,6 +112,11 @@ public final class WorkerController {
     session.setLowDiskSpace(isLow);
   }
 
+  /** A worker whose disk is stalled asks for no lease, so that it is fenced and its tasks move. */
+  public void setDiskStalled(boolean isStalled) {
+    session.setRequestsLease(!isStalled);
+  }
+
   public void setUnreachablePeers(UnreachablePeers peers) {
     session.setUnreachablePeers(peers);
   }

@@ -50,6 +50,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerStorage storage;
   private final ChannelService channels;
   private final ExecutionService execution;
+  private final DiskStallMonitor diskStalls;
 
   private WorkerNode(
       NodeDirectory directory, WorkerConfig config, Incarnation incarnation, Transport transport)
@@ -58,6 +59,7 @@ public final class WorkerNode implements AutoCloseable {
     DataOwner.claimDirectory(directory, config.cluster().clusterId());
     watchdogGrace = config.cluster().timeouts().watchdogGrace();
     controlThread = new HaltingControlThread(transport.getControlExecutor());
+    diskStalls = new DiskStallMonitor(dataDirectory, controlThread);
     coordinators =
         new KnownCoordinators(
             config.cluster().coordinators(), endpoints -> applyCoordinators(directory, endpoints));
@@ -108,6 +110,7 @@ public final class WorkerNode implements AutoCloseable {
   @Override
   public void close() {
     controlThread.stop();
+    diskStalls.close();
     launcher.close();
     channels.close();
     try {
@@ -142,6 +145,7 @@ public final class WorkerNode implements AutoCloseable {
             new CelConditionEvaluator());
     links.start(controller);
     controller.start();
+    diskStalls.start(controller::setDiskStalled);
     storage.monitorDiskSpace(
         isLow -> controlThread.execute(() -> controller.setLowDiskSpace(isLow)));
     storage.setUnreachableListener(channels::probeWorker);

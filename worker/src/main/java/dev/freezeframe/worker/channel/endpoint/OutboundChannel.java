@@ -95,12 +95,12 @@ final class OutboundChannel {
     sendFreezeNotice();
   }
 
+  /** Needs no lease, because a lapsed one is among the reasons for which a sender is stopped. */
   private void sendFreezeNotice() {
     Subscription current = subscription;
     if (current != null
         && !current.pull().getCancelled()
-        && !(frozenDistance.isPresent() && isClosed())
-        && context.hasLease()) {
+        && !(frozenDistance.isPresent() && isClosed())) {
       current.origin().sendData(PullAnswers.createFreezeNotice(current.pull(), frozenDistance));
     }
   }

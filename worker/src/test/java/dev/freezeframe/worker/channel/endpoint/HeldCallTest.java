@@ -76,6 +76,17 @@ class HeldCallTest {
   }
 
   @Test
+  void receiveTimeoutExcludesTheTimeForWhichALapsedLeaseHasStoppedTheSender() {
+    receiver.call(RECEIVE);
+    sender.hub.extendLease(Long.MIN_VALUE / 2);
+    sender.endpoint.closeGate();
+
+    advanceTime(TIMEOUT.multipliedBy(2));
+
+    assertThat(receiver.replies).isEmpty();
+  }
+
+  @Test
   void frozenSenderThatFailsSuspendsNoTimeout() {
     receiver.call(RECEIVE);
     sender.freeze(new Epoch(2));
