@@ -37,7 +37,10 @@ public final class DrainCommand extends ClientCommand {
       throws InterruptedException {
     DrainStatus status = undo ? client.undoDrain(machine) : drainMachine(client);
     output.printResult(status, () -> formatDrain(status));
-    return status.state() == DrainStatus.State.DRAINING ? ExitCode.TIMED_OUT : ExitCode.SUCCESS;
+    // Somebody else may have undone the drain.
+    return undo || status.state() == DrainStatus.State.DRAINED
+        ? ExitCode.SUCCESS
+        : ExitCode.TIMED_OUT;
   }
 
   private DrainStatus drainMachine(FreezeframeClient client) throws InterruptedException {

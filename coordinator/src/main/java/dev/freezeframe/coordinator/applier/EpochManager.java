@@ -17,6 +17,7 @@ import dev.freezeframe.protocol.PauseCommand;
 import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.ResumeCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerDescriptor;
@@ -54,7 +55,10 @@ public final class EpochManager {
                   .setTimeMs(timeMs);
           switch (command.getKindCase()) {
             case PAUSE -> pauseRun(run, command.getPause(), event);
-            case RESUME -> resumeRun(run, event);
+            case RESUME -> {
+              checkExpiryIsCurrent(run, command.getResume());
+              resumeRun(run, event);
+            }
             case RESTART -> restartTask(run, command.getRestart(), event);
             case STEP -> stepTask(run, command.getStep().getTask(), event);
             case KIND_NOT_SET ->
@@ -87,6 +91,15 @@ public final class EpochManager {
                   run.getGraph()
                       .getTaskName(run.getHeader().getHitsList().getLast().getAttempt().getTask())),
           run.getCurrentEvent());
+    }
+  }
+
+  private static void checkExpiryIsCurrent(Run run, ResumeCommand resume) {
+    PauseDetails pause = run.getHeader().getPause();
+    if (resume.hasExpiredTtlCount()
+        && (!pause.hasTtlMs() || pause.getTtlCount() != resume.getExpiredTtlCount())) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT, "the pause's time to live has been replaced");
     }
   }
 

@@ -85,7 +85,7 @@ final class Leader {
             thread,
             settings.minRelayedWorkerCount(),
             this::isAnswerMissing);
-    var reports = new ReportHandler(cluster, proposals, scheduler, this::onEpochReport);
+    var reports = new ReportHandler(cluster, proposals, scheduler, leases, this::onEpochReport);
 
     // Listeners queue their work in this order, so an epoch is sent before anything else is done.
     List.of(

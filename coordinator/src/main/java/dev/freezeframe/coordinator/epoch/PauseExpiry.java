@@ -43,7 +43,7 @@ public final class PauseExpiry implements StateListener {
               .setExpectedEpoch(run.getHeader().getEpoch())
               .setUser(pause.getUser())
               .setReason("the pause's time to live has passed")
-              .setResume(ResumeCommand.getDefaultInstance());
+              .setResume(ResumeCommand.newBuilder().setExpiredTtlCount(pause.getTtlCount()));
       // Repeats if a step or restart takes the expected epoch first.
       proposals.propose(
           LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(command),

@@ -81,6 +81,7 @@ final class IsolationMonitor {
               .atWarn()
               .addKeyValue("successor", successorId)
               .log("transferring leadership to a replica that {}", advantage);
+          rotation.recordTransfer();
           coordinator.getReplica().transferLeadership(successorId);
         }
       } catch (RefusalException _) {
@@ -95,6 +96,7 @@ final class IsolationMonitor {
   private final Transport transport;
   private final Duration window;
   private final WorkerProber prober;
+  private final SuccessorRotation rotation = new SuccessorRotation();
 
   private IsolationMonitor(
       ReplicatedCoordinator coordinator, Transport transport, Duration window) {
@@ -147,10 +149,11 @@ final class IsolationMonitor {
   }
 
   private List<CoordinatorEndpoint> listFollowers(ClusterView cluster) throws IOException {
-    return coordinator.getReplica().getMembers().stream()
-        .filter(member -> !member.id().equals(transport.getIdentity().nodeId()))
-        .filter(member -> !cluster.drainedMachines().contains(new MachineId(member.host())))
-        .toList();
+    return rotation.orderCandidates(
+        coordinator.getReplica().getMembers().stream()
+            .filter(member -> !member.id().equals(transport.getIdentity().nodeId()))
+            .filter(member -> !cluster.drainedMachines().contains(new MachineId(member.host())))
+            .toList());
   }
 
   private WorkerContacts fetchContacts(CoordinatorEndpoint member) {

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.transport.BackgroundLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ final class LeadershipDrainer {
   private final MachineId machine;
   private final CoordinatorService coordinator;
   private final ReplicaDirectory replicas;
+  private final SuccessorRotation rotation = new SuccessorRotation();
 
   private LeadershipDrainer(
       MachineId machine, CoordinatorService coordinator, ReplicaDirectory replicas) {
@@ -60,6 +62,7 @@ final class LeadershipDrainer {
             .atInfo()
             .addKeyValue("successor", successor.get().id())
             .log("transferring leadership from a drained machine");
+        rotation.recordTransfer();
         replicas.transferLeadership(successor.get().id());
         Thread.sleep(RETRY_DELAY);
       }
@@ -75,9 +78,12 @@ final class LeadershipDrainer {
     if (!cluster.drainedMachines().contains(machine)) {
       return Optional.empty();
     }
-    return replicas.listReplicas().stream()
-        .filter(replica -> replica.state() == NodeInfo.State.READY)
-        .filter(replica -> !cluster.drainedMachines().contains(new MachineId(replica.machine())))
-        .findFirst();
+    List<NodeInfo> candidates =
+        replicas.listReplicas().stream()
+            .filter(replica -> replica.state() == NodeInfo.State.READY)
+            .filter(
+                replica -> !cluster.drainedMachines().contains(new MachineId(replica.machine())))
+            .toList();
+    return rotation.orderCandidates(candidates).stream().findFirst();
   }
 }

@@ -77,6 +77,20 @@ final class LateDecisionsTest {
   }
 
   @Test
+  void expiryIsRefusedAfterARenewal() {
+    Run run = log.createRun(createTask("task"));
+    EpochCommand.Builder pause =
+        EpochCommand.newBuilder().setPause(PauseCommand.newBuilder().setTtlMs(1));
+    log.applyCommand(pause);
+    EpochCommand.Builder expiry = EpochCommand.newBuilder();
+    expiry.getResumeBuilder().setExpiredTtlCount(run.getHeader().getPause().getTtlCount());
+    log.applyCommand(pause);
+
+    assertThatThrownBy(() -> log.applyCommand(expiry)).isInstanceOf(RefusalException.class);
+    assertThat(run.getHeader().hasPause()).isTrue();
+  }
+
+  @Test
   void timeLimitDoesNotApplyToAnEarlierPauseWithoutOne() {
     Run run = log.createRun(createTask("task"));
     log.freezeRun();

@@ -7,6 +7,8 @@ import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.KnownIssue;
+import dev.freezeframe.protocol.FailurePolicy;
+import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
@@ -74,6 +76,21 @@ final class UpstreamRerunTest {
     restartFirstTask();
 
     assertReceiverGetsTheMessage(2);
+  }
+
+  @Test
+  void receiverThatTimesOutBeforeItsSendersWorkerIsFencedRunsAgain() {
+    Duration timeout = ClusterShape.FENCE_TIMEOUT.multipliedBy(5).dividedBy(6);
+    scenario
+        .addTask(CONNECT, new Instruction.Compute(timeout.dividedBy(2)), sendTo(1))
+        .addReceivers(1);
+    scenario.addTask(CONNECT, DRAIN).setTimeoutMs(timeout.toMillis());
+    scenario.startRun(RunCreated.newBuilder().setFailurePolicy(FailurePolicy.FAILURE_POLICY_STOP));
+    assertThat(scenario.getWorkerOf(0)).isNotEqualTo(scenario.getWorkerOf(1));
+
+    scenario.getWorkerOf(0).getProcess().stall(Scenario.BEYOND_FENCE_TIMEOUT);
+
+    assertReceiverGetsTheMessage(1);
   }
 
   private void restartFirstTask() {
