@@ -25,6 +25,7 @@ public final class FileMetadata {
   private static final int READ_WRITE_BITS = 0666;
 
   public static final int OWNER_READ_BIT = 0400;
+  public static final int OWNER_SEARCH_BIT = 0100;
 
   private FileMetadata() {}
 
@@ -60,6 +61,20 @@ public final class FileMetadata {
       Files.setAttribute(
           file, "unix:mode", (mode & ~PERMISSION_BITS) | (permissions & PERMISSION_BITS));
     }
+  }
+
+  /**
+   * Lets the owner read a regular file, or read and search a directory, if this process cannot.
+   *
+   * @return whether it has changed the mode
+   */
+  public static boolean grantOwnerAccess(Path file) throws IOException {
+    boolean isDirectory = Files.isDirectory(file, NOFOLLOW_LINKS);
+    if (Files.isReadable(file) && (!isDirectory || Files.isExecutable(file))) {
+      return false;
+    }
+    setPermissions(file, readMode(file) | OWNER_READ_BIT | (isDirectory ? OWNER_SEARCH_BIT : 0));
+    return true;
   }
 
   public static void applyMode(FileEntry entry, Path file) throws IOException {

@@ -161,14 +161,25 @@ public final class NeededEdges {
                 .toList());
   }
 
+  /** Returns the prerequisites of {@code edge} that do not depend on its dyndep file. */
+  List<String> listStaticPrerequisites(BuildEdge edge) {
+    return Stream.concat(
+            graph.getEdges().get(edge.index()).listPrerequisites().stream(),
+            listDepfileInputs(edge).stream())
+        .toList();
+  }
+
+  private List<String> listDepfileInputs(BuildEdge edge) {
+    return history
+        .findRecord(edge.getName())
+        .filter(_ -> !rebuild)
+        .<List<String>>map(EdgeRecord::getGeneratedInputsList)
+        .orElse(List.of());
+  }
+
   /** A dyndep file that is about to change could form a cycle, so the coordinator reads it. */
   private List<String> discoverInputs(BuildEdge edge) {
-    List<String> inputs = new ArrayList<>();
-    if (!rebuild) {
-      history
-          .findRecord(edge.getName())
-          .ifPresent(record -> inputs.addAll(record.getGeneratedInputsList()));
-    }
+    List<String> inputs = new ArrayList<>(listDepfileInputs(edge));
     if (hasCurrentDyndep(edge)) {
       inputs.addAll(dyndepFiles.listProducers(edge));
     }

@@ -132,6 +132,14 @@ public final class PlanBuilder {
           .map(EdgeRecord::getSourceTreeOutputsList)
           .ifPresent(task.getPreviousResultBuilder()::addAllSourceTreeOutputs);
     }
+    if (edge.dyndep().isPresent()) {
+      // A restart can change the file, and the coordinator then removes these.
+      Set<Integer> dynamic = new TreeSet<>(prerequisites.dependencies());
+      neededEdges
+          .listStaticPrerequisites(edge)
+          .forEach(path -> dynamic.removeAll(resolvePath(path).dependencies()));
+      task.addAllDyndepDependencies(dynamic);
+    }
     String pool = task.getRequirements().getPool();
     if (!pool.isEmpty()) {
       plan.getSettingsBuilder().putPoolDepths(pool, graph.getPoolDepth(pool));

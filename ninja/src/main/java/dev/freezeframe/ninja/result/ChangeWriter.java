@@ -9,6 +9,7 @@ import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.files.SymbolicLinks;
 import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.ninja.state.RestrictedOutputs;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,6 +32,7 @@ final class ChangeWriter implements Closeable {
   private static final int OWNER_ACCESS_BITS = 0700;
 
   private final FileDigests digests;
+  private final RestrictedOutputs restricted;
   private final Set<Path> createdDirectories = new HashSet<>();
 
   /** By task index and {@code hard_link_id}. */
@@ -39,7 +41,8 @@ final class ChangeWriter implements Closeable {
   /** Children first. They are set last, because a mode may forbid the other changes. */
   private final Map<Path, Integer> directoryModes = new TreeMap<>(Comparator.reverseOrder());
 
-  ChangeWriter(FileDigests digests) {
+  ChangeWriter(FileDigests digests, RestrictedOutputs restricted) {
+    this.restricted = restricted;
     this.digests = digests;
   }
 
@@ -55,6 +58,7 @@ final class ChangeWriter implements Closeable {
       }
       if (entry.hasMode()) {
         directoryModes.put(file, entry.getMode());
+        restricted.discardMode(file);
       }
       return;
     }
@@ -65,6 +69,7 @@ final class ChangeWriter implements Closeable {
       }
       Files.delete(file);
       directoryModes.remove(file);
+      restricted.discardMode(file);
     }
     if (entry.hasFile()) {
       writeFile(change);
@@ -78,6 +83,7 @@ final class ChangeWriter implements Closeable {
           });
     } else {
       Files.deleteIfExists(file);
+      restricted.discardMode(file);
     }
   }
 
@@ -129,6 +135,7 @@ final class ChangeWriter implements Closeable {
     }
     FileMetadata.applyModifiedTime(entry, stagedFile);
     AtomicFiles.moveFile(stagedFile, file);
+    restricted.discardMode(file);
   }
 
   private boolean isIdentical(Path file, FileEntry entry, Path stagedFile) throws IOException {
@@ -137,7 +144,7 @@ final class ChangeWriter implements Closeable {
     }
     FileStatus status = FileStatus.readStatus(file);
     return status.modifiedTimeNanos() == entry.getModifiedTimeNs()
-        && status.mode() == FileMetadata.readMode(stagedFile)
+        && restricted.getMode(status) == FileMetadata.readMode(stagedFile)
         && digests.readCurrentDigest(file).equals(entry.getFile());
   }
 

@@ -6,6 +6,8 @@ import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.ninja.state.PublishedVersions;
+import dev.freezeframe.ninja.state.RestrictedOutputs;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgeResult;
@@ -38,6 +40,7 @@ public final class OutputPublisher {
   private final Path buildDirectory;
   private final List<Path> roots;
   private final Path stateDirectory;
+  private final Path logFile;
   private final SubmittedFiles submitted;
   private final PublishedVersions published;
   private final FileDigests digests;
@@ -52,6 +55,7 @@ public final class OutputPublisher {
   private boolean trustsFileDigests;
 
   /**
+   * @param logFile that of {@link NinjaLog}
    * @param runKey differs from that of every other run that has been published from {@code
    *     stateDirectory}
    * @param isDeclaredOutput takes a path as a plan writes it
@@ -59,6 +63,7 @@ public final class OutputPublisher {
   public OutputPublisher(
       BuildWorkspace workspace,
       Path stateDirectory,
+      Path logFile,
       String runKey,
       SubmittedFiles submitted,
       FileDigests digests,
@@ -67,6 +72,7 @@ public final class OutputPublisher {
     this.buildDirectory = Path.of(workspace.getBuildDirectory());
     this.roots = workspace.getRootsList().stream().map(root -> Path.of(root.getPath())).toList();
     this.stateDirectory = stateDirectory;
+    this.logFile = logFile.normalize();
     this.submitted = submitted;
     this.published = new PublishedVersions(stateDirectory, runKey);
     this.digests = digests;
@@ -108,6 +114,12 @@ public final class OutputPublisher {
                     : submitted.getVersion(path)));
       }
     }
+    try (var _ = new RestrictedOutputs(stateDirectory)) {
+      acceptChanges(changes);
+    }
+  }
+
+  private void acceptChanges(LocalChanges changes) throws IOException {
     ConflictCheck check = new ConflictCheck(digests, acceptedChanges);
     for (LocalChange change : changes.listDeletions()) {
       if (hasEffect(change, check) && admitChange(change, check)) {
@@ -128,11 +140,19 @@ public final class OutputPublisher {
   /** Applies the selected changes. Deletions come last, so a failure loses no moved file. */
   public void writeChanges() throws IOException {
     List<LocalChange> writes = OutputTimes.clampTimes(stageSubmittedFiles());
-    saveVersions();
+    try (RestrictedOutputs restricted = new RestrictedOutputs(stateDirectory)) {
+      restricted.recordChanges(writes.stream().map(LocalChange::entry).toList());
+      saveVersions();
+      writeAccessibleFiles(writes, restricted);
+    }
+  }
+
+  private void writeAccessibleFiles(List<LocalChange> writes, RestrictedOutputs restricted)
+      throws IOException {
     Map<Boolean, List<LocalChange>> deletions =
         acceptedChanges.listDeletions().stream()
             .collect(Collectors.partitioningBy(this::isPrerequisite));
-    try (ChangeWriter writer = new ChangeWriter(digests)) {
+    try (ChangeWriter writer = new ChangeWriter(digests, restricted)) {
       applyChanges(deletions.getOrDefault(true, List.of()), writer);
       applyChanges(writes, writer);
       applyChanges(deletions.getOrDefault(false, List.of()), writer);
@@ -341,7 +361,7 @@ public final class OutputPublisher {
   private boolean admitChange(LocalChange change, ConflictCheck check) throws IOException {
     // NinjaLog revises the published log, which therefore differs from every recorded version.
     boolean isReplaceable =
-        (change.entry().hasFile() && change.getFile().endsWith(".ninja_log"))
+        (change.entry().hasFile() && change.getFile().equals(logFile))
             || check.isReplaceable(change, listReplaceableVersions(change));
     if (!isReplaceable) {
       conflicts.add(change.entry().getPath());

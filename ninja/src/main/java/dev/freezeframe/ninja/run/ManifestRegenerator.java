@@ -338,11 +338,18 @@ final class ManifestRegenerator {
       new NinjaLog(graph).invalidatePaths(Set.copyOf(edge.outputs()));
     }
     printLine.accept("Updating " + edge.getName() + " on this machine");
-    Process process =
+    ProcessBuilder builder =
         new ProcessBuilder("/bin/sh", "-c", recipe.command())
             .directory(buildDirectory.toFile())
-            .redirectErrorStream(true)
-            .start();
+            .redirectErrorStream(true);
+    // The launcher has replaced the variable for the JVM.
+    String callerLocale = System.getProperty("freezeframe.callerLocale");
+    if (callerLocale != null) {
+      builder
+          .environment()
+          .compute("LC_ALL", (_, _) -> callerLocale.isEmpty() ? null : callerLocale);
+    }
+    Process process = builder.start();
     process.getOutputStream().close();
     TaskOutputText.printLines(process.getInputStream(), printLine);
     if (process.waitFor() != 0) {

@@ -413,6 +413,7 @@ public final class NinjaBuild {
         new OutputPublisher(
             submission.getWorkspace(),
             stateDirectory.getPath(),
+            graph.getLogFile(),
             run + " " + submission.getSubmissionTimeMs(),
             new SubmittedFiles(view, new DownloadClient(client.getConnection()), run),
             digests,

@@ -10,6 +10,7 @@ import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.ninja.state.RestrictedOutputs;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.FileEntry;
@@ -46,6 +47,7 @@ final class RootScanner {
   private final CredentialFilter filter;
   private final ScannedBlobs blobs;
   private final FilePacker packer;
+  private final RestrictedOutputs restricted;
   private final Map<Path, Long> hardLinkIds = new HashMap<>();
   private final Set<Digest> referencedBlobs = ConcurrentHashMap.newKeySet();
   private final Set<Digest> directoryBlobs = ConcurrentHashMap.newKeySet();
@@ -55,7 +57,9 @@ final class RootScanner {
       Set<Path> excludedPaths,
       CredentialFilter filter,
       ScannedBlobs blobs,
-      FileSnapshots snapshots) {
+      FileSnapshots snapshots,
+      RestrictedOutputs restricted) {
+    this.restricted = restricted;
     this.filter = filter;
     this.excludedPaths = excludedPaths;
     this.blobs = blobs;
@@ -168,7 +172,7 @@ final class RootScanner {
           .removeEntry(status.path())
           .map(
               entry ->
-                  FileMetadata.recordMode(entry, status.mode(), DEFAULT_UMASK)
+                  FileMetadata.recordMode(entry, restricted.getMode(status), DEFAULT_UMASK)
                       .setHardLinkId(hardLinkIds.getOrDefault(status.path(), 0L)));
     }
     FileEntry.Builder entry = FileEntry.newBuilder().setModifiedTimeNs(status.modifiedTimeNanos());
@@ -183,7 +187,7 @@ final class RootScanner {
     }
     // Every task that writes below a directory with a mode reports that directory as an output.
     int umask = DEFAULT_UMASK & ~(status.mode() & GROUP_WRITE_BIT);
-    return Optional.of(FileMetadata.recordMode(entry, status.mode(), umask));
+    return Optional.of(FileMetadata.recordMode(entry, restricted.getMode(status), umask));
   }
 
   /** Returns the results that are present, in the order of {@code items}. */

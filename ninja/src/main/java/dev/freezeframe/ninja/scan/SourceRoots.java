@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.scan;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.stream.Collectors.joining;
 
 import dev.freezeframe.files.LocalFiles;
@@ -81,6 +82,21 @@ public record SourceRoots(List<Path> uploadedPaths, List<Path> roots) {
     entries.removeAll(partialDirectories);
     uploadedPaths.forEach(entries::remove);
     return entries;
+  }
+
+  /** Also uploads those of {@code files} that exist inside the roots, without a link on the way. */
+  SourceRoots addFiles(List<Path> files) throws IOException {
+    List<Path> paths = new ArrayList<>(uploadedPaths);
+    for (Path file : files) {
+      if (uploadedPaths.stream().noneMatch(file::startsWith)
+          && roots.stream().anyMatch(file::startsWith)
+          && Files.exists(file, NOFOLLOW_LINKS)
+          && !Files.isDirectory(file, NOFOLLOW_LINKS)
+          && file.resolveSibling("").toRealPath().equals(file.getParent())) {
+        paths.add(file);
+      }
+    }
+    return new SourceRoots(removeNestedPaths(paths), roots);
   }
 
   private static Path resolveSourceDirectory(Path directory) throws IOException {

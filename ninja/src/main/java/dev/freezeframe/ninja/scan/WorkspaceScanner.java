@@ -7,6 +7,8 @@ import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.ninja.state.PublishedVersions;
+import dev.freezeframe.ninja.state.RestrictedOutputs;
 import dev.freezeframe.ninja.state.StateDirectory;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
@@ -81,6 +83,10 @@ public final class WorkspaceScanner {
 
   /** The caller must not use this scanner or its digests after running a local command. */
   public void startEarlyScan() {
+    // A scan that is abandoned would not restore their modes.
+    if (RestrictedOutputs.hasRecord(stateDirectory.getPath())) {
+      return;
+    }
     try {
       SourceRoots roots =
           SourceRoots.predictRoots(getBuildDirectory(), options.sourceDirectories());
@@ -129,10 +135,24 @@ public final class WorkspaceScanner {
   }
 
   private Scan scanNow(SourceRoots roots) throws IOException {
+    FIRST_SCAN_TIME.accumulateAndGet(Instant.now(), BinaryOperator.minBy(Instant::compareTo));
+    // A file whose mode changes after that time is copied, so the upload need not read it.
+    try (RestrictedOutputs restricted = new RestrictedOutputs(stateDirectory.getPath())) {
+      return scanAccessibleFiles(roots, restricted);
+    }
+  }
+
+  private Scan scanAccessibleFiles(SourceRoots roots, RestrictedOutputs restricted)
+      throws IOException {
     Set<Path> excludedPaths = roots.listUnrelatedPaths();
+    if (!excludedPaths.isEmpty()) {
+      // As with Ninja, an edge finds what an earlier build has written, and may keep or extend it.
+      excludedPaths =
+          roots
+              .addFiles(PublishedVersions.listWrittenPaths(stateDirectory.getPath()))
+              .listUnrelatedPaths();
+    }
     excludedPaths.addAll(listExcludedPaths(stateDirectory, options));
-    Instant firstScanTime =
-        FIRST_SCAN_TIME.accumulateAndGet(Instant.now(), BinaryOperator.minBy(Instant::compareTo));
     ScannedBlobs blobs = new ScannedBlobs();
     CredentialFilter filter = new CredentialFilter(getBuildDirectory());
     RootScanner scanner =
@@ -141,7 +161,8 @@ public final class WorkspaceScanner {
             excludedPaths,
             filter,
             blobs,
-            new FileSnapshots(stateDirectory.getPath(), firstScanTime, blobs));
+            new FileSnapshots(stateDirectory.getPath(), FIRST_SCAN_TIME.get(), blobs),
+            restricted);
     List<FileEntry> entries = new ArrayList<>();
     for (Path root : roots.roots()) {
       filter.checkNamedPath(root);

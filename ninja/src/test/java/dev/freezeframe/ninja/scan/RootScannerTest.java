@@ -9,6 +9,7 @@ import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.ninja.state.RestrictedOutputs;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
@@ -133,7 +134,8 @@ class RootScannerTest {
             Set.of(),
             new CredentialFilter(root),
             blobs,
-            new FileSnapshots(root, commandStartTime, blobs));
+            new FileSnapshots(root, commandStartTime, blobs),
+            new RestrictedOutputs(root));
     Bundle bundle = Bundle.newBuilder().addEntries(scanner.scanRoot(root)).build();
     state.clear().mergeFrom(digests.serializeState());
     assertThat(scanner.getReferencedBlobs()).isEqualTo(FileTrees.listBlobs(bundle, blobs));

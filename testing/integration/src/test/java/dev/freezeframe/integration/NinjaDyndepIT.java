@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,29 @@ class NinjaDyndepIT {
 
     Files.delete(project.resolveOutput("a.mod"));
     assertThat(project.buildTargets("b")).containsExactly("a");
+  }
+
+  @Test
+  void restartCanReverseADependencyBetweenEdgesThatWereUpToDate() throws IOException {
+    project.writeManifest(MODULE_EDGES + "build app: sh a b ../main\n  c = cat b > app\n");
+    project.writeFile("a", "b\n");
+    project.writeFile("b", "");
+    project.writeFile("main", "1");
+    project.buildTargets();
+    project.writeFile("main", "2");
+    TestRun run =
+        new TestRun(cluster, project.runNinja().expectSuccess().parseJson().path("run").asText());
+
+    run.runJson(
+        "restart",
+        "app",
+        "--source",
+        project.directory().resolve("a") + "=" + project.writeFile("new-a", ""),
+        "--source",
+        project.directory().resolve("b") + "=" + project.writeFile("new-b", "a\n"));
+    project.runNinja("--attach", run.id()).expectSuccess();
+
+    assertThat(project.resolveOutput("app")).hasContent("a");
   }
 
   @Test

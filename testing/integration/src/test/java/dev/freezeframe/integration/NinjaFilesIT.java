@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.CommandRunner;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.transport.config.NodeDirectory;
@@ -48,7 +47,6 @@ class NinjaFilesIT {
   }
 
   @Test
-  @KnownIssue("unreadable-output-directory-fails-task")
   void ordinaryUserCanLeaveAnUnreadableDirectory() throws IOException {
     try (TestCluster unprivileged = startUnprivilegedCluster()) {
       NinjaProject other = new NinjaProject(unprivileged);
@@ -62,7 +60,6 @@ class NinjaFilesIT {
   }
 
   @Test
-  @KnownIssue("unreadable-output-refuses-next-build")
   void ordinaryUserCanBuildAgainAfterAnUnreadableOutput() throws IOException {
     try (TestCluster unprivileged = startUnprivilegedCluster()) {
       NinjaProject other = new NinjaProject(unprivileged);
@@ -72,6 +69,33 @@ class NinjaFilesIT {
       other.runNinja().expectSuccess();
 
       assertThat(other.resolveOutput("added")).exists();
+    }
+  }
+
+  @Test
+  void ordinaryUserCanChangeUnreadableOutputsInLaterTasksAndBuilds() throws IOException {
+    try (TestCluster unprivileged = startUnprivilegedCluster()) {
+      NinjaProject other = new NinjaProject(unprivileged);
+      other.writeManifest(
+          """
+          build first: sh
+            c = mkdir -p private/inner && echo a | tee private/old private/inner/kept $
+                && chmod 000 private/inner/kept private/inner private && touch first
+          build second: sh first ../input
+            c = ! ls private && chmod 700 private && ! ls private/inner && rm -f private/old private/new $
+                && cp ../input private/new && chmod 000 private/new private && touch second
+          """);
+      for (String input : List.of("1", "2")) {
+        other.writeFile("input", input);
+        other.runScript("chown -R nobody .");
+
+        other.runNinja().expectSuccess();
+
+        assertThat(other.runScript("cd build; find private -printf '%p %m\\n' | sort").lines())
+            .containsExactly(
+                "private 0", "private/inner 0", "private/inner/kept 0", "private/new 0");
+        assertThat(other.resolveOutput("private/new")).hasContent(input);
+      }
     }
   }
 

@@ -361,7 +361,60 @@ class NinjaRecordsIT {
 
   @ParameterizedTest
   @CsvSource({
+    "cp ../source ../dist/app, 2",
+    "cat ../source >> ../dist/app, 12",
+    "test -e ../dist/app || cp ../source ../dist/app, 1"
+  })
+  void edgeFindsItsEarlierOutputBesideTheUploadedPaths(String command, String expectedContent)
+      throws IOException {
+    project.runScript("rm -rf .git");
+    project.writeFile("source", "1");
+    project.writeFile("dist/unrelated", "");
+    project.writeManifest(
+        "build stamp: sh ../source\n  c = mkdir -p ../dist; %s; ls ../dist > stamp\n"
+            .formatted(command));
+    project.buildTargets();
+    project.writeFile("source", "2");
+
+    project.buildTargets();
+
+    assertThat(project.directory().resolve("dist/app")).hasContent(expectedContent);
+    assertThat(project.resolveOutput("stamp")).hasContent("app");
+  }
+
+  @Test
+  void logOfANestedBuildIsKeptIfItHasChangedLocally() throws IOException {
+    project.writeManifest("build stamp: sh\n  c = echo task > nested/.ninja_log && touch stamp\n");
+    Path log = project.writeFile("build/nested/.ninja_log", "submitted");
+    TestRun run = project.submitPaused();
+    Files.writeString(log, "local");
+    run.resumeThroughApi();
+
+    project.runNinja("--attach", run.id()).expectExitCode(1);
+
+    assertThat(log).hasContent("local");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POSIX", ""})
+  void generatorHasTheLocaleOfTheCaller(String locale) throws IOException {
+    project.writeManifest(
+        "build build.ninja: sh ../input\n  c = echo \"[$$LC_ALL]\" > locale && touch build.ninja\n  generator = 1\n");
+    project.runScript("touch -d 2020-01-01 build/build.ninja && touch input");
+
+    cluster
+        .getCli()
+        .withWrapper("env", "LC_ALL=" + locale)
+        .run("ninja", "-C", project.getBuildDirectory())
+        .expectSuccess();
+
+    assertThat(project.resolveOutput("locale")).hasContent("[" + locale + "]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "cp ../source ../dist/app, 0, 2",
+    "test -e ../dist/app || (cp ../source new && mv new ../dist/app), 1, 1",
     "cat ../source >> ../dist/app, 1, 1",
     "test -e ../dist/app || cat ../source > ../dist/app, 1, 1"
   })
@@ -374,7 +427,9 @@ class NinjaRecordsIT {
     project.buildTargets();
     project.writeFile("source", "2");
 
-    project.runNinja().expectExitCode(expectedExitCode);
+    project
+        .runNinja("--exclude", project.directory().resolve("dist"))
+        .expectExitCode(expectedExitCode);
 
     assertThat(project.directory().resolve("dist/app")).hasContent(expectedContent);
   }
@@ -393,10 +448,10 @@ class NinjaRecordsIT {
         "build stamp: sh ../source\n  c = touch stamp; mkdir -p ../dist; %s\n".formatted(command));
     project.buildTargets();
     project.writeFile("source", "2");
-    var _ = project.runNinja();
     Path output = project.directory().resolve("dist/app");
+    var _ = project.runNinja("--exclude", output);
 
-    var result = project.runNinja();
+    var result = project.runNinja("--exclude", output);
 
     if (result.exitCode() == 0) {
       assertThat(output).as("output after exit code 0").hasContent(expectedContent);

@@ -83,7 +83,7 @@ final class RootMounts {
         .map(
             root ->
                 new OverlayMount(
-                    Layer.listDirectories(layers),
+                    Layer.listMountedDirectories(layers),
                     scratchDirectory.resolve(UPPER_DIRECTORY),
                     scratchDirectory.resolve(OVERLAY_WORK_DIRECTORY),
                     layout.resolveRoot(Path.of(""), root),

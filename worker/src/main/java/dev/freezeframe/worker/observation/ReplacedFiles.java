@@ -30,8 +30,8 @@ final class ReplacedFiles {
       case INSPECT -> inspectedPaths.add(path);
       case READ, EXECUTE -> readPaths.add(path);
       case READ_TREE -> readPaths.add(path + "/");
-      case DELETE, MOVE, START_EMPTY -> addReplacement(path);
-      case OVERWRITE -> {
+      case DELETE, START_EMPTY -> addReplacement(path);
+      case OVERWRITE, MOVE -> {
         // "test -e FILE || generate >FILE" would have kept an existing file.
         if (!inspectedPaths.contains(path) || files.selectView(path).findEntry(path).isPresent()) {
           addReplacement(path);

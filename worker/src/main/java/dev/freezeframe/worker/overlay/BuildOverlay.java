@@ -39,7 +39,9 @@ public final class BuildOverlay {
     this.layout = new LayerLayout(specification.getWorkspace());
     this.upperDirectory = upperDirectory;
     this.lowerRoot = new MergedDirectory(Layer.listDirectories(layers));
-    this.upper = new UpperLayer(upperDirectory, layout, lowerRoot.parts());
+    this.upper =
+        new UpperLayer(
+            upperDirectory, layout, lowerRoot.parts(), Layer.collectRestrictedModes(layers));
     this.copies = new HardLinkCopies(upperDirectory, lowerRoot);
   }
 
@@ -72,18 +74,18 @@ public final class BuildOverlay {
     writeResponseFile(specification.getEdge());
     Set<Path> directories = new HashSet<>(outputDirectories);
     copies.getCopiedNames().forEach(name -> directories.add(name.getParent()));
-    for (Path directory : directories) {
-      upper.copyLowerModes(directory);
-    }
+    upper.copyLowerModes(directories);
   }
 
   /** Like Ninja, keeps the response file only if the command has not {@code succeeded}. */
   public List<UpperLayer.Change> listOutputs(boolean succeeded) throws IOException {
     ScratchPaths scratchPaths = new ScratchPaths(specification.getWorkspace());
+    // This makes every directory accessible.
+    List<UpperLayer.Change> changes = upper.listChanges();
     Set<Path> unchangedFiles = copies.listUnchangedFiles();
     List<UpperLayer.Change> outputs = new ArrayList<>();
     UpperLayer.Change removal = null;
-    for (UpperLayer.Change change : upper.listChanges().reversed()) {
+    for (UpperLayer.Change change : changes.reversed()) {
       if (change.kind() == UpperLayer.Kind.PARENT
           && (outputs.isEmpty() || !isBelow(outputs.getLast(), change))) {
         continue;
@@ -117,7 +119,7 @@ public final class BuildOverlay {
     int umask = ~FileMetadata.readMode(upperDirectory) & FileMetadata.PERMISSION_BITS;
     long newestInputNanos = layers.stream().mapToLong(Layer::newestTimeNanos).max().orElse(0);
     return new ClockCorrection(newestInputNanos, startNanos, FileMetadata.getCurrentTimeNanos())
-        .correctTimes(new ChangeScanner(sink, umask).scanChanges(outputs));
+        .correctTimes(new ChangeScanner(sink, umask, upper).scanChanges(outputs));
   }
 
   private List<Path> toLayerPaths(List<String> paths) {

@@ -16,12 +16,14 @@ import java.util.Map;
 final class ChangeScanner {
   private final BlobSink sink;
   private final int umask;
+  private final UpperLayer upper;
   private final List<FileEntry.Builder> entries = new ArrayList<>();
 
   /** The first entry of each regular file, by device and inode number. */
   private final Map<List<Long>, FileEntry.Builder> entriesByInode = new HashMap<>();
 
-  ChangeScanner(BlobSink sink, int umask) {
+  ChangeScanner(BlobSink sink, int umask, UpperLayer upper) {
+    this.upper = upper;
     this.sink = sink;
     this.umask = umask;
   }
@@ -46,11 +48,11 @@ final class ChangeScanner {
           .setHardLinkId(FileMetadata.computeHardLinkId(first.getPath(), first.getModifiedTimeNs()))
           .clone();
     }
-    // The worker owns the file, and the entry gets the mode in status.
-    if (status.isRegularFile() && (status.mode() & FileMetadata.OWNER_READ_BIT) == 0) {
-      FileMetadata.setPermissions(
-          status.path(),
-          (status.mode() & FileMetadata.PERMISSION_BITS) | FileMetadata.OWNER_READ_BIT);
+    int mode = status.mode();
+    if (status.isDirectory()) {
+      mode = (mode & ~FileMetadata.PERMISSION_BITS) | upper.readMode(status.path());
+    } else if (status.isRegularFile() && (mode & FileMetadata.OWNER_READ_BIT) == 0) {
+      FileMetadata.grantOwnerAccess(status.path());
     }
     FileEntry.Builder entry =
         status.isDirectory()
@@ -64,10 +66,10 @@ final class ChangeScanner {
       entry.setCreated(kind == UpperLayer.Kind.CONTENT || kind == UpperLayer.Kind.REPLACEMENT);
       if (kind == UpperLayer.Kind.MODE || kind == UpperLayer.Kind.REPLACEMENT) {
         // Even the default mode has to replace the earlier one.
-        entry.setMode(status.mode() & FileMetadata.PERMISSION_BITS);
+        entry.setMode(mode & FileMetadata.PERMISSION_BITS);
       }
     }
-    return FileMetadata.recordMode(entry, status.mode(), umask)
+    return FileMetadata.recordMode(entry, mode, umask)
         .setModifiedTimeNs(status.modifiedTimeNanos());
   }
 }

@@ -12,7 +12,10 @@ import java.util.Set;
 /**
  * A read-only layer on disk.
  *
- * @param directories what the overlay mounts, topmost first
+ * @param directories what the worker reads, topmost first
+ * @param mountedDirectories those, and the ones of {@link RestrictedDirectories}
+ * @param restrictedModes by absolute path, the modes of the directories that have another one on
+ *     disk
  * @param hardLinks for each file with several names in the layer, all of them, relative to it
  * @param newestTimeNanos the latest modification time that some machine's clock can have assigned
  * @param largeFileDigests by absolute path. Smaller files are hashed if a task reads them.
@@ -20,12 +23,24 @@ import java.util.Set;
  */
 public record Layer(
     List<Path> directories,
+    List<Path> mountedDirectories,
+    Map<Path, Integer> restrictedModes,
     SequencedMap<Path, List<Path>> hardLinks,
     long newestTimeNanos,
     Map<Path, Digest> largeFileDigests,
     Set<String> linkNames) {
   public static List<Path> listDirectories(List<Layer> layers) {
     return layers.stream().flatMap(layer -> layer.directories().stream()).toList();
+  }
+
+  public static List<Path> listMountedDirectories(List<Layer> layers) {
+    return layers.stream().flatMap(layer -> layer.mountedDirectories().stream()).toList();
+  }
+
+  static Map<Path, Integer> collectRestrictedModes(List<Layer> layers) {
+    Map<Path, Integer> modes = new HashMap<>();
+    layers.forEach(layer -> modes.putAll(layer.restrictedModes()));
+    return modes;
   }
 
   /** Returns this layer of changes together with {@code base}. Neither has hard links. */
@@ -36,6 +51,8 @@ public record Layer(
     names.addAll(linkNames);
     return new Layer(
         listDirectories(List.of(this, base)),
+        listMountedDirectories(List.of(this, base)),
+        collectRestrictedModes(List.of(this, base)),
         hardLinks,
         Math.max(newestTimeNanos, base.newestTimeNanos),
         digests,

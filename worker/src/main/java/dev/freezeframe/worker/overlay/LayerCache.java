@@ -64,9 +64,14 @@ public final class LayerCache {
       return directory.resolveSibling(directory.getFileName() + "w");
     }
 
+    Path getModeDirectory() {
+      return directory.resolveSibling(directory.getFileName() + "m");
+    }
+
     void deleteFiles() throws IOException {
       LocalFiles.deleteRecursively(directory);
       LocalFiles.deleteRecursively(getWhiteoutDirectory());
+      LocalFiles.deleteRecursively(getModeDirectory());
     }
   }
 
@@ -157,7 +162,11 @@ public final class LayerCache {
         base.isPresent() ? writer.findDelta(base.get().roots, content) : Optional.empty();
     Layer written =
         writer.writeLayer(
-            layer.directory, layer.getWhiteoutDirectory(), layout, delta.orElse(content));
+            layer.directory,
+            layer.getWhiteoutDirectory(),
+            layer.getModeDirectory(),
+            layout,
+            delta.orElse(content));
     if (delta.isPresent()) {
       return written.stackOn(requireNonNull(base.orElseThrow().complete));
     }

@@ -52,8 +52,16 @@ final class LayerWriter {
     this.extractor = new PackExtractor(store);
   }
 
-  /** Creates {@code directory}, and {@code whiteoutDirectory} if the layer deletes anything. */
-  Layer writeLayer(Path directory, Path whiteoutDirectory, LayerLayout layout, LayerContent content)
+  /**
+   * Creates {@code directory}, and {@code whiteoutDirectory} if the layer deletes anything, and
+   * {@code modeDirectory} if it has {@link RestrictedDirectories}.
+   */
+  Layer writeLayer(
+      Path directory,
+      Path whiteoutDirectory,
+      Path modeDirectory,
+      LayerLayout layout,
+      LayerContent content)
       throws IOException, InterruptedException {
     layout.createRoots(directory);
     NetChanges changes = combineChanges(layout, content);
@@ -74,8 +82,17 @@ final class LayerWriter {
             writeEntries(directory, entries);
           });
     }
+    Map<Path, Integer> restrictedModes =
+        RestrictedDirectories.moveModes(
+            directory, modeDirectory, entries.getDirectoriesAndSymbolicLinks());
+    List<Path> mountedDirectories = new ArrayList<>(directories);
+    if (!restrictedModes.isEmpty()) {
+      mountedDirectories.addFirst(modeDirectory);
+    }
     return new Layer(
         directories,
+        mountedDirectories,
+        restrictedModes,
         entries.listHardLinks(),
         entries.getNewestTimeNanos(),
         listLargeFileDigests(directory, entries),

@@ -10,10 +10,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** The writable layer of one attempt, which receives everything that the task changes. */
 public final class UpperLayer {
@@ -43,8 +47,16 @@ public final class UpperLayer {
   private final LayerLayout layout;
   private final MergedDirectory lowerRoot;
 
+  /** By path on disk, the modes of the directories that have been made accessible to the worker. */
+  private final Map<Path, Integer> restrictedModes;
+
   /** {@code lowerLayers} are topmost first. */
-  UpperLayer(Path directory, LayerLayout layout, List<Path> lowerLayers) {
+  UpperLayer(
+      Path directory,
+      LayerLayout layout,
+      List<Path> lowerLayers,
+      Map<Path, Integer> restrictedModes) {
+    this.restrictedModes = new HashMap<>(restrictedModes);
     this.directory = directory;
     this.layout = layout;
     this.lowerRoot = new MergedDirectory(lowerLayers);
@@ -85,19 +97,39 @@ public final class UpperLayer {
   }
 
   /**
-   * Gives {@code subdirectory} and its ancestors the modes of their lower directories, since an
+   * Gives {@code subdirectories} and their ancestors the modes of their lower directories, since an
    * overlay shows the attributes of the topmost one.
    */
-  void copyLowerModes(Path subdirectory) throws IOException {
-    Path upper = directory;
-    MergedDirectory lower = lowerRoot;
-    for (Path name : subdirectory) {
-      upper = upper.resolve(name);
-      lower = lower.getSubdirectory(name);
-      if (lower.parts().isEmpty()) {
-        return;
+  void copyLowerModes(Set<Path> subdirectories) throws IOException {
+    // Children first, since a mode may forbid the search of a directory.
+    Map<Path, Path> originals = new TreeMap<>(Comparator.reverseOrder());
+    for (Path subdirectory : subdirectories) {
+      Path upper = directory;
+      MergedDirectory lower = lowerRoot;
+      for (Path name : subdirectory) {
+        upper = upper.resolve(name);
+        lower = lower.getSubdirectory(name);
+        if (lower.parts().isEmpty()) {
+          break;
+        }
+        originals.put(upper, lower.parts().getFirst());
       }
-      FileMetadata.setPermissions(upper, FileMetadata.readMode(lower.parts().getFirst()));
+    }
+    for (Map.Entry<Path, Path> original : originals.entrySet()) {
+      FileMetadata.setPermissions(original.getKey(), readMode(original.getValue()));
+    }
+  }
+
+  /** Returns the mode that a task sees, or has left, on a file of any layer. */
+  int readMode(Path file) throws IOException {
+    Integer mode = restrictedModes.get(file);
+    return mode != null ? mode : FileMetadata.readMode(file) & FileMetadata.PERMISSION_BITS;
+  }
+
+  private void grantAccess(Path upperDirectory) throws IOException {
+    int mode = readMode(upperDirectory);
+    if (FileMetadata.grantOwnerAccess(upperDirectory)) {
+      restrictedModes.put(upperDirectory, mode);
     }
   }
 
@@ -160,6 +192,7 @@ public final class UpperLayer {
       MergedDirectory originalChild = original.getSubdirectory(name);
       String buildPath = layout.toBuildPath(childPath);
       if (attributes.isDirectory()) {
+        grantAccess(file.get());
         OverlayDirectory currentChild = current.getSubdirectory(name);
         classifyDirectory(currentChild, originalChild)
             .ifPresent(kind -> changes.add(new Change(buildPath, file, kind)));
@@ -179,11 +212,11 @@ public final class UpperLayer {
     if (!current.lower().equals(original)) {
       return Optional.of(Kind.REPLACEMENT);
     }
-    int mode = FileMetadata.readMode(current.upper());
-    if (mode != FileMetadata.readMode(original.parts().getFirst())) {
+    int mode = readMode(current.upper());
+    if (mode != readMode(original.parts().getFirst())) {
       return Optional.of(Kind.MODE);
     }
-    return mode == FileMetadata.readMode(directory) ? Optional.empty() : Optional.of(Kind.PARENT);
+    return mode == readMode(directory) ? Optional.empty() : Optional.of(Kind.PARENT);
   }
 
   private void deleteTree(Path path, MergedDirectory parent, List<Change> changes)

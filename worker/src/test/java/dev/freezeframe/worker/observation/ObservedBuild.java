@@ -92,7 +92,15 @@ final class ObservedBuild implements AutoCloseable {
   /** Requires the command to succeed. */
   Optional<List<Observation>> waitForObservations(Execution execution) throws Exception {
     execution.task().waitForOutput();
-    var layer = new Layer(List.of(lowerLayer), new TreeMap<>(), 0, Map.of(), Set.of());
+    var layer =
+        new Layer(
+            List.of(lowerLayer),
+            List.of(lowerLayer),
+            Map.of(),
+            new TreeMap<>(),
+            0,
+            Map.of(),
+            Set.of());
     var roots = new LayerView(layout, List.of(layer), new LayerIndex(), digests);
     return execution
         .recorder()

@@ -47,7 +47,15 @@ class LayerViewTest {
   private LayerView createView(String root, Path... directories) throws IOException {
     BuildWorkspace.Builder workspace = BuildWorkspace.newBuilder().setBuildDirectory(root);
     workspace.addRootsBuilder().setPath(root);
-    var layer = new Layer(List.of(directories), new TreeMap<>(), 0, Map.of(), Set.of());
+    var layer =
+        new Layer(
+            List.of(directories),
+            List.of(directories),
+            Map.of(),
+            new TreeMap<>(),
+            0,
+            Map.of(),
+            Set.of());
     return new LayerView(
         new LayerLayout(workspace.build()), List.of(layer), index, new DigestCache());
   }

@@ -1,4 +1,4 @@
-package dev.freezeframe.ninja.result;
+package dev.freezeframe.ninja.state;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * The versions that publications have written. They are saved before they are written, so the
  * record also covers an interrupted publication. Without it every version counts as the user's.
  */
-final class PublishedVersions {
+public final class PublishedVersions {
   private final Path recordFile;
   private final String runKey;
   private final boolean hasRecordOfRun;
@@ -29,10 +29,10 @@ final class PublishedVersions {
   private final Map<String, FileEntry> earlierVersions = new HashMap<>();
 
   /** {@code runKey} identifies one run of one submission. */
-  PublishedVersions(Path stateDirectory, String runKey) throws IOException {
-    this.recordFile = stateDirectory.resolve("publication");
+  public PublishedVersions(Path stateDirectory, String runKey) throws IOException {
+    this.recordFile = getRecordFile(stateDirectory);
     this.runKey = runKey;
-    PublicationRecord record = readRecord();
+    PublicationRecord record = readRecord(recordFile);
     this.hasRecordOfRun = record.getRunKey().equals(runKey);
     record.getEarlierVersionsList().forEach(entry -> earlierVersions.put(entry.getPath(), entry));
     for (FileEntry entry : record.getRunVersionsList()) {
@@ -44,27 +44,37 @@ final class PublishedVersions {
     }
   }
 
-  boolean hasRecordOfRun() {
+  /** Returns the paths at which any run has written a file or link. */
+  public static List<Path> listWrittenPaths(Path stateDirectory) throws IOException {
+    PublicationRecord record = readRecord(getRecordFile(stateDirectory));
+    return Stream.concat(
+            record.getEarlierVersionsList().stream(), record.getRunVersionsList().stream())
+        .filter(PublishedVersions::isFileOrLink)
+        .map(entry -> Path.of(entry.getPath()))
+        .toList();
+  }
+
+  public boolean hasRecordOfRun() {
     return hasRecordOfRun;
   }
 
   /** Returns the paths that an earlier publication of the same run has changed. */
-  Set<String> listRunPaths() {
+  public Set<String> listRunPaths() {
     return runVersions.keySet();
   }
 
-  List<FileEntry> listRunVersions(String path) {
+  public List<FileEntry> listRunVersions(String path) {
     return runVersions.getOrDefault(path, List.of());
   }
 
   /** Returns the file or link that the last of the other runs has written at {@code path}. */
-  List<FileEntry> listEarlierVersions(String path) {
+  public List<FileEntry> listEarlierVersions(String path) {
     return Stream.ofNullable(earlierVersions.get(path))
         .filter(PublishedVersions::isFileOrLink)
         .toList();
   }
 
-  void saveVersions(List<FileEntry> added) throws IOException {
+  public void saveVersions(List<FileEntry> added) throws IOException {
     added.forEach(this::addRunVersion);
     PublicationRecord record =
         PublicationRecord.newBuilder()
@@ -87,7 +97,11 @@ final class PublishedVersions {
     versions.add(version);
   }
 
-  private PublicationRecord readRecord() throws IOException {
+  private static Path getRecordFile(Path stateDirectory) {
+    return stateDirectory.resolve("publication");
+  }
+
+  private static PublicationRecord readRecord(Path recordFile) throws IOException {
     try {
       return PublicationRecord.parseFrom(Files.readAllBytes(recordFile));
     } catch (NoSuchFileException | InvalidProtocolBufferException _) {
