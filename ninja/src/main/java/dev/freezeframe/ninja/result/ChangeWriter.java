@@ -97,6 +97,7 @@ final class ChangeWriter implements Closeable {
   @Override
   public void close() throws IOException {
     for (Map.Entry<Path, Integer> directory : directoryModes.entrySet()) {
+      restricted.restoreModesBelow(directory.getKey());
       try {
         FileMetadata.setPermissions(directory.getKey(), directory.getValue());
       } catch (FileSystemException _) {

@@ -197,7 +197,7 @@ public final class OutputPublisher {
     addMessage(
         messages,
         editedPaths,
-        "edges that ninja would not have run have new versions of edited sources, and the edits were kept: %s. Move these files away to get the new versions");
+        "edges that ninja would not have run have replaced or deleted edited sources, and the edits were kept: %s. Move these files away to build");
     addMessage(
         messages,
         revertedPaths,

@@ -128,7 +128,7 @@ public final class ResultRecorder {
         .or(() -> history.findRecord(name));
   }
 
-  /** A file that an ancestor has created among the sources stays editable after a patch. */
+  /** A file that an ancestor has created stays editable after a patch. */
   private void addPatchedSources(
       Map<String, BuildHistory.NewRecord> records, List<StagedResult> results) throws IOException {
     SourceCreators creators = new SourceCreators(graph, name -> findRecord(records, name));
@@ -145,6 +145,15 @@ public final class ResultRecorder {
                   .findRecord(name)
                   .orElse(EdgeRecord.getDefaultInstance())
                   .getPatchedSourcesList());
+      if (rewrittenPaths.stream()
+          .anyMatch(path -> Path.of(path).startsWith(graph.getBuildDirectory()))) {
+        for (String ancestor : creators.listAncestors(name)) {
+          listOutputObservations(records, ancestor).stream()
+              .map(Observation::getPath)
+              .filter(path -> Path.of(path).startsWith(graph.getBuildDirectory()))
+              .forEach(earlierPaths::add);
+        }
+      }
       List<String> patchedPaths =
           rewrittenPaths.stream()
               .filter(
@@ -157,6 +166,21 @@ public final class ResultRecorder {
             name, recordExecution(graph.findProducer(name).orElseThrow(), staged, patchedPaths));
       }
     }
+  }
+
+  private List<Observation> listOutputObservations(
+      Map<String, BuildHistory.NewRecord> records, String name) {
+    BuildHistory.NewRecord added = records.get(name);
+    List<Observation> observations =
+        added != null
+            ? added.observations()
+            : history
+                .findRecord(name)
+                .filter(EdgeRecord::hasObservations)
+                .map(history::listObservations)
+                .orElse(List.of());
+    int count = findRecord(records, name).map(EdgeRecord::getOutputObservationCount).orElse(0);
+    return observations.stream().limit(count).toList();
   }
 
   /**

@@ -58,8 +58,11 @@ final class SourceCreators {
   }
 
   boolean isAncestor(String ancestor, String edge) {
-    return !ancestor.equals(edge)
-        && ancestorsByEdge.computeIfAbsent(edge, this::collectAncestors).contains(ancestor);
+    return listAncestors(edge).contains(ancestor);
+  }
+
+  Set<String> listAncestors(String edge) {
+    return ancestorsByEdge.computeIfAbsent(edge, this::collectAncestors);
   }
 
   private Set<String> collectAncestors(String edge) {
@@ -71,6 +74,7 @@ final class SourceCreators {
           .filter(producer -> names.add(producer.getName()))
           .ifPresent(producer -> pending.addAll(producer.listPrerequisites()));
     }
+    names.remove(edge);
     return names;
   }
 }

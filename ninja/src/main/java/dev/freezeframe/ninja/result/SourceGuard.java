@@ -34,7 +34,7 @@ public final class SourceGuard {
   enum Objection {
     /** The file is edited, and the run has only written the version that the user has edited. */
     REVERTED_EDIT,
-    /** The file is edited, and the run has a new version without the edit. */
+    /** The file is edited, and the run has a new version without the edit, or every run would. */
     DISCARDED_EDIT,
     /** An edge has changed its own earlier patch of a file, which no ancestor had replaced. */
     REPEATED_PATCH
@@ -121,7 +121,11 @@ public final class SourceGuard {
       if (!discarding.isEmpty()
           && !wouldNinjaRunAny(discarding)
           && !mayBeOutputOfOtherBuild(original, writes)) {
-        return Optional.of(isReverted ? Objection.REVERTED_EDIT : Objection.DISCARDED_EDIT);
+        // An unobservable edge executes in the next build too, so that one cannot use the edit.
+        boolean isObserved =
+            writes.stream().allMatch(write -> write.staged().observations().isPresent());
+        return Optional.of(
+            isReverted && isObserved ? Objection.REVERTED_EDIT : Objection.DISCARDED_EDIT);
       }
     }
     if (replacements.isEmpty()) {

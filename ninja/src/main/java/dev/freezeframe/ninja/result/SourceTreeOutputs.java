@@ -2,6 +2,7 @@ package dev.freezeframe.ninja.result;
 
 import static dev.freezeframe.ninja.result.ResultRecorder.isWithinAny;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.action.FileView;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.protocol.FileEntry;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -19,7 +21,8 @@ import java.util.stream.Stream;
 /**
  * What one edge has created among the sources, such as an extracted archive. As with Ninja, the
  * user may edit those files without making the edge outdated, which would overwrite the edits.
- * Declared inputs and outputs always count, and so do the inputs in its depfile.
+ * Declared inputs and outputs always count, and so do the inputs in its depfile. In the build
+ * directory, only the files of an ancestor that the edge has patched are among these.
  */
 final class SourceTreeOutputs {
   /** A build directory with one of these is also the source directory. */
@@ -52,12 +55,26 @@ final class SourceTreeOutputs {
     Set<String> declaredOutputs = resolvePaths(edge.outputs(), buildDirectory);
     Set<String> earlier = new HashSet<>(earlierPaths);
     Set<String> observedFiles = null;
+    Map<String, ByteString> readDigests = null;
     for (FileEntry output : outputs) {
       String path = output.getPath();
       if (output.getDeleted()
-          || (!isInSourceBuild && Path.of(path).startsWith(buildDirectory))
           || (!output.hasDirectory() && declaredOutputs.contains(path))
           || isWithinAny(path, paths)) {
+        continue;
+      }
+      if (!isInSourceBuild && Path.of(path).startsWith(buildDirectory)) {
+        if (output.hasFile() && !output.getCreated()) {
+          if (readDigests == null) {
+            readDigests = collectFileDigests(observations);
+          }
+          ByteString digest = output.getFile().getSha256();
+          if (earlier.contains(path)) {
+            paths.add(path);
+          } else if (!readDigests.getOrDefault(path, digest).equals(digest)) {
+            rewrittenPaths.add(path);
+          }
+        }
         continue;
       }
       if (observedFiles == null) {
@@ -120,6 +137,17 @@ final class SourceTreeOutputs {
         && isWithinAny(path, paths)
         && !isWithinAny(path, inputs)
         && !(observation.getKind() == Observation.Kind.ENTRY && directories.contains(path));
+  }
+
+  private static Map<String, ByteString> collectFileDigests(List<Observation> observations) {
+    return observations.stream()
+        .filter(observation -> observation.getKind() == Observation.Kind.ENTRY)
+        .filter(
+            observation ->
+                observation.getType() == Observation.Type.FILE
+                    || observation.getType() == Observation.Type.EXECUTABLE)
+        .collect(
+            Collectors.toMap(Observation::getPath, Observation::getDetail, (first, _) -> first));
   }
 
   private static Set<String> listExistingPaths(List<Observation> observations) {

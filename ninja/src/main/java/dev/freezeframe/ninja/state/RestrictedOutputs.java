@@ -78,8 +78,17 @@ public final class RestrictedOutputs implements Closeable {
 
   @Override
   public void close() throws IOException {
-    for (FileStatus original : originals.reversed().values()) {
+    restoreModesBelow(Path.of("/"));
+  }
+
+  /** Call it before {@code directory} gets a mode that may forbid its search. */
+  public void restoreModesBelow(Path directory) throws IOException {
+    for (FileStatus original : List.copyOf(originals.reversed().values())) {
       Path file = original.path();
+      if (!file.startsWith(directory) || file.equals(directory)) {
+        continue;
+      }
+      originals.remove(file);
       if (Files.exists(file, NOFOLLOW_LINKS)
           && FileStatus.readStatus(file).inode() == original.inode()) {
         FileMetadata.setPermissions(file, original.mode());

@@ -2,6 +2,7 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,9 @@ class NinjaSourceEditsIT {
       build patched: sh || extracted
         c = sed -i s/^/$$(cat ../prefix)-/ ../library/source && touch patched
       """;
+
+  /** It looks up a name that is not UTF-8. */
+  private static final String UNOBSERVABLE_COMMAND = "test -e $$(printf '\\377')";
 
   @RegisterExtension
   static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
@@ -151,6 +155,64 @@ class NinjaSourceEditsIT {
     Files.delete(module);
     project.buildTargets();
     assertThat(module).hasContent("compiled");
+  }
+
+  @Test
+  void patchInTheBuildDirectoryFollowsAReplacementAndNoEdit() throws IOException {
+    project.writeFile("version", "1");
+    project.writeManifest(
+        """
+        build cloned: sh ../version
+          c = cmp -s ../version cloned || (cp ../version source && cp ../version cloned)
+        build patched: sh || cloned
+          c = sed -i s/^/patched-/ source && touch patched
+        """);
+    project.buildTargets();
+    Path source = project.writeFile("build/source", "patched-1 edited");
+
+    project.buildTargets();
+
+    assertThat(source).hasContent("patched-1 edited");
+    project.writeFile("version", "2");
+    project.buildTargets();
+    assertThat(source).hasContent("patched-2");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void unobservableExtractionKeepsAnAddedFile() throws IOException {
+    project.writeManifest(
+        """
+        build extracted: sh
+          c = %s; rm -rf ../library && mkdir ../library && touch ../library/a extracted
+        """
+            .formatted(UNOBSERVABLE_COMMAND));
+    project.buildTargets();
+    assertThat(project.buildTargets()).containsExactly("extracted");
+    Path added = project.writeFile("library/b", "added");
+
+    expectConflict(added);
+    expectConflict(added);
+
+    assertThat(added).hasContent("added");
+  }
+
+  @Test
+  @KnownIssue("unobservable-patch-repeated")
+  void unobservablePatchIsAppliedOnce() throws IOException {
+    project.writeManifest(
+        """
+        build cloned: sh
+          c = test -e cloned || (echo a > source && touch cloned)
+        build patched: sh cloned
+          c = %s; sed -i s/^/patched-/ source && touch patched
+        """
+            .formatted(UNOBSERVABLE_COMMAND));
+    project.buildTargets();
+
+    var _ = project.runNinja();
+
+    assertThat(project.resolveOutput("source")).hasContent("patched-a");
   }
 
   private Path buildPatchedSource() throws IOException {
