@@ -5,10 +5,8 @@
   next build extracted it again over both.
 - **Cause:** Every undeclared output was an observation of its edge, so an edit made the edge outdated.
 - **Fix:** `SourceTreeOutputs` drops the observations of what an edge has created among the sources: new files, and directories that it has
-  created or replaced, which the worker now marks. Declared inputs and outputs still count, and so does a file that the edge found and
-  rewrote.
-- **Test:** `NinjaLocalFilesIT#editsOfExtractedSourcesSurviveAndReachTheirReaders`,
-  `#editOfAnUndeclaredSourceThatAnEdgeRewritesRerunsTheEdge`
+  created or replaced, which the worker now marks. Declared inputs and outputs still count.
+- **Test:** `NinjaLocalFilesIT#editsOfExtractedSourcesSurviveAndReachTheirReaders`
 - **Cost and limits:** As with `ninja`, editing or deleting such a file does not rerun its edge, even if that edge read the file after
   creating it. An edge that reads existing files before it extracts over them cannot be told from a
   formatter, so an edit reruns it. The client then keeps the file, because the output is the older version that it has published

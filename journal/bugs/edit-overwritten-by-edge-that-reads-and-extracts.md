@@ -7,5 +7,5 @@
   kept and named, and the record observes the kept version, so the next build runs only the readers. Making the edge the file's creator from then on was rejected: a formatter
   would never see a later edit.
 - **Test:** `NinjaRecordsIT#editSurvivesAnEdgeThatReadsAFileAndExtractsOverItWithANewTime`.
-- **Cost:** One build fails for each such edit, also if a formatter that does not declare the file undoes a whole edit.
+- **Cost:** One build fails for each such edit, as long as the edge has only ever left the content that it found.
 - **Limit:** An edge that has never created the file, reads it, and leaves a new version with a new time counts as a formatter. No observation shows whether it used what it read.

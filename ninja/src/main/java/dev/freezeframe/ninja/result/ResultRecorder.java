@@ -197,7 +197,9 @@ public final class ResultRecorder {
             .collect(Collectors.toSet());
     SourceCreators creators =
         new SourceCreators(
-            graph, name -> succeeded.contains(name) ? Optional.empty() : findRecord(records, name));
+            graph,
+            name -> succeeded.contains(name) ? Optional.empty() : findRecord(records, name),
+            EdgeRecord::getSourceTreeOutputsList);
     NavigableSet<String> paths = new TreeSet<>(creators.getPaths());
     if (paths.isEmpty()) {
       return;
@@ -316,15 +318,16 @@ public final class ResultRecorder {
             outputs,
             staged.observations().orElseThrow(),
             Stream.concat(
-                    omitPaths(
-                        record.getSourceTreeOutputsList(),
-                        Set.copyOf(record.getPatchedSourcesList()))
-                        .stream(),
-                    patchedPaths.stream())
+                    SourceTreeOutputs.listCreatedPaths(record).stream(), patchedPaths.stream())
                 .toList());
     rewrittenPathsByEdge.put(edge.getName(), sourceOutputs.listRewrittenPaths());
     record.clearSourceTreeOutputs().addAllSourceTreeOutputs(sourceOutputs.listPaths());
     record.clearPatchedSources().addAllPatchedSources(patchedPaths);
+    Set<String> editablePaths = Set.copyOf(sourceOutputs.listPaths());
+    record.clearRewrittenSources();
+    sourceOutputs.listRewrittenPaths().stream()
+        .filter(editablePaths::contains)
+        .forEach(record::addRewrittenSources);
     observeRevertedPaths(outputs, selection);
     selection.outputs().removeIf(sourceOutputs::isEditable);
     selection.reads().removeIf(sourceOutputs::isEditable);

@@ -5,6 +5,7 @@ import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.protocol.EdgeRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,13 +24,17 @@ final class SourceCreators {
 
   /** {@code findRecord} takes the name of an edge. */
   SourceCreators(BuildGraph graph, Function<String, Optional<EdgeRecord>> findRecord) {
+    this(graph, findRecord, SourceTreeOutputs::listCreatedPaths);
+  }
+
+  /** {@code listPaths} selects the paths as whose creator an edge counts. */
+  SourceCreators(
+      BuildGraph graph,
+      Function<String, Optional<EdgeRecord>> findRecord,
+      Function<EdgeRecord, Collection<String>> listPaths) {
     this.graph = graph;
     for (BuildEdge edge : graph.getEdges()) {
-      for (String path :
-          findRecord
-              .apply(edge.getName())
-              .map(record -> List.copyOf(record.getSourceTreeOutputsList()))
-              .orElse(List.of())) {
+      for (String path : findRecord.apply(edge.getName()).map(listPaths).orElse(List.of())) {
         creatorsByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(edge.getName());
       }
     }

@@ -131,12 +131,26 @@ public final class SourceGuard {
     if (replacements.isEmpty()) {
       for (Write write : writes) {
         if (getPaths(write).patched().contains(change.getPath())
-            && !wouldNinjaRunAny(List.of(write))) {
+            && !wouldNinjaRunAny(List.of(write))
+            && !hasRebuiltOwnFiles(write)) {
           return Optional.of(Objection.REPEATED_PATCH);
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** So does a nested build, which also updates the state files that its configuration has left. */
+  private boolean hasRebuiltOwnFiles(Write write) throws IOException {
+    for (FileEntry output : write.staged().result().getOutputsList()) {
+      String path = graph.getBuildDirectory().resolve(output.getPath()).normalize().toString();
+      if (output.hasFile()
+          && ResultRecorder.isWithinAny(path, getPaths(write).created())
+          && submitted.findEntry(path).filter(found -> hasSameContent(found, output)).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** An edge whose reads are unknown may have discarded it. */
@@ -149,8 +163,7 @@ public final class SourceGuard {
             || output.getCreated()
             || !paths.observed().contains(path)
             || SourceTreeOutputs.isOlderVersion(output, original)
-            || (ResultRecorder.isWithinAny(path, paths.created())
-                && !paths.patched().contains(path)));
+            || ResultRecorder.isWithinAny(path, paths.created()));
   }
 
   private WriterPaths getPaths(Write write) {
@@ -159,7 +172,7 @@ public final class SourceGuard {
         name -> {
           EdgeRecord record = history.findRecord(name).orElse(EdgeRecord.getDefaultInstance());
           return new WriterPaths(
-              new HashSet<>(record.getSourceTreeOutputsList()),
+              SourceTreeOutputs.listCreatedPaths(record),
               new HashSet<>(record.getPatchedSourcesList()),
               write.staged().observations().orElse(List.of()).stream()
                   .map(Observation::getPath)

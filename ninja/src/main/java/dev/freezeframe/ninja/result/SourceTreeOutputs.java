@@ -5,6 +5,7 @@ import static dev.freezeframe.ninja.result.ResultRecorder.isWithinAny;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.action.FileView;
 import dev.freezeframe.ninja.manifest.BuildEdge;
+import dev.freezeframe.protocol.EdgeRecordOrBuilder;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
@@ -19,10 +20,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What one edge has created among the sources, such as an extracted archive. As with Ninja, the
- * user may edit those files without making the edge outdated, which would overwrite the edits.
- * Declared inputs and outputs always count, and so do the inputs in its depfile. In the build
- * directory, only the files of an ancestor that the edge has patched are among these.
+ * What one edge has created or changed among the sources, such as an extracted archive. As with
+ * Ninja, the user may edit those files without making the edge outdated, which would overwrite the
+ * edits. Declared inputs and outputs always count, and so do the inputs in its depfile. In the
+ * build directory, only the files of an ancestor that the edge has patched are among these.
  */
 final class SourceTreeOutputs {
   /** A build directory with one of these is also the source directory. */
@@ -55,7 +56,7 @@ final class SourceTreeOutputs {
     Set<String> declaredOutputs = resolvePaths(edge.outputs(), buildDirectory);
     Set<String> earlier = new HashSet<>(earlierPaths);
     Set<String> observedFiles = null;
-    Map<String, ByteString> readDigests = null;
+    Map<String, ByteString> readDigests = Map.of();
     for (FileEntry output : outputs) {
       String path = output.getPath();
       if (output.getDeleted()
@@ -63,25 +64,23 @@ final class SourceTreeOutputs {
           || isWithinAny(path, paths)) {
         continue;
       }
-      if (!isInSourceBuild && Path.of(path).startsWith(buildDirectory)) {
-        if (output.hasFile() && !output.getCreated()) {
-          if (readDigests == null) {
-            readDigests = collectFileDigests(observations);
-          }
-          ByteString digest = output.getFile().getSha256();
-          if (earlier.contains(path)) {
-            paths.add(path);
-          } else if (!readDigests.getOrDefault(path, digest).equals(digest)) {
-            rewrittenPaths.add(path);
-          }
-        }
+      boolean isAmongSources = isInSourceBuild || !Path.of(path).startsWith(buildDirectory);
+      if (!isAmongSources && (!output.hasFile() || output.getCreated())) {
         continue;
       }
       if (observedFiles == null) {
         observedFiles = listExistingPaths(observations);
+        readDigests = collectFileDigests(observations);
       }
-      // A file that the edge has read and then changed, as a formatter does, is an input.
-      if (output.hasDirectory()
+      ByteString digest = output.getFile().getSha256();
+      boolean hasChangedContent = !readDigests.getOrDefault(path, digest).equals(digest);
+      if (!isAmongSources) {
+        if (earlier.contains(path)) {
+          paths.add(path);
+        } else if (hasChangedContent) {
+          rewrittenPaths.add(path);
+        }
+      } else if (output.hasDirectory()
           ? output.getCreated()
           : output.getCreated()
               || !observedFiles.contains(path)
@@ -93,6 +92,10 @@ final class SourceTreeOutputs {
         }
       } else if (!output.hasDirectory()) {
         rewrittenPaths.add(path);
+        // A patch must not follow an edit. With only another mode or time, the file is an input.
+        if (hasChangedContent) {
+          paths.add(path);
+        }
       }
     }
     this.inputs =
@@ -101,6 +104,14 @@ final class SourceTreeOutputs {
             : resolvePaths(
                 Stream.concat(edge.inputs().stream(), depfileInputs.stream()).toList(),
                 buildDirectory);
+  }
+
+  /** Returns those paths of {@code record} whose content its edge has not taken from elsewhere. */
+  static Set<String> listCreatedPaths(EdgeRecordOrBuilder record) {
+    Set<String> created = new HashSet<>(record.getSourceTreeOutputsList());
+    record.getPatchedSourcesList().forEach(created::remove);
+    record.getRewrittenSourcesList().forEach(created::remove);
+    return created;
   }
 
   static boolean isInSourceBuild(Path buildDirectory, FileView files) throws IOException {

@@ -174,16 +174,25 @@ class NinjaLocalFilesIT {
     assertThat(project.resolveOutput("product")).hasContent("first\nfix");
   }
 
-  @Test
-  void editOfAnUndeclaredSourceThatAnEdgeRewritesRerunsTheEdge() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "../source, sed -i s/^/-/ ../source, -second, -second",
+    "'', chmod +x ../source, second, second",
+    "'', sed -i s/^/-/ ../source, second, -first"
+  })
+  void editRerunsAnEdgeUnlessThatHasChangedTheContentWithoutDeclaringIt(
+      String inputs, String command, String expectedSource, String expectedCopy)
+      throws IOException {
     project.writeFile("source", "first");
-    project.writeManifest("build copy: sh\n  c = sed -i s/^/-/ ../source; cp ../source copy\n");
+    project.writeManifest(
+        "build copy: sh %s\n  c = %s; cp ../source copy\n".formatted(inputs, command));
     project.buildTargets();
-    project.writeFile("source", "second");
+    Path source = project.writeFile("source", "second");
 
     project.buildTargets();
 
-    assertThat(project.resolveOutput("copy")).hasContent("-second");
+    assertThat(source).hasContent(expectedSource);
+    assertThat(project.resolveOutput("copy")).hasContent(expectedCopy);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.freezeframe.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -177,6 +178,40 @@ class NinjaSourceEditsIT {
     project.buildTargets();
     assertThat(source).hasContent("patched-2");
     assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void nestedBuildAmongTheSourcesMayUpdateTheFilesOfItsConfiguration() throws IOException {
+    project.writeManifest(
+        """
+        build configured: sh
+          c = mkdir ../library && echo a > ../library/source && touch ../library/log configured
+        build built: sh configured
+          c = touch built && cd ../library && cp source object && echo compiled >> log
+        """);
+    project.buildTargets();
+    project.writeFile("library/source", "edited");
+
+    project.buildTargets();
+
+    assertThat(project.directory().resolve("library/object")).hasContent("edited");
+  }
+
+  @Test
+  void generatorFollowsAnAncestorThatHasDeletedItsFile() throws IOException {
+    project.writeFile("generated/README", "");
+    project.writeManifest(
+        """
+        build cleaned: sh ../version
+          c = rm -f ../generated/*.txt && touch cleaned
+        build first: sh cleaned
+          c = echo first > ../generated/first.txt && touch first
+        """);
+    for (String version : List.of("1", "2")) {
+      project.writeFile("version", version);
+      project.buildTargets();
+      assertThat(project.directory().resolve("generated/first.txt")).hasContent("first");
+    }
   }
 
   @Test
