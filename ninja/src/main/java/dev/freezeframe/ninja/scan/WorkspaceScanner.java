@@ -135,15 +135,16 @@ public final class WorkspaceScanner {
   }
 
   private Scan scanNow(SourceRoots roots) throws IOException {
-    FIRST_SCAN_TIME.accumulateAndGet(Instant.now(), BinaryOperator.minBy(Instant::compareTo));
+    Instant firstScanTime =
+        FIRST_SCAN_TIME.accumulateAndGet(Instant.now(), BinaryOperator.minBy(Instant::compareTo));
     // A file whose mode changes after that time is copied, so the upload need not read it.
     try (RestrictedOutputs restricted = new RestrictedOutputs(stateDirectory.getPath())) {
-      return scanAccessibleFiles(roots, restricted);
+      return scanAccessibleFiles(roots, firstScanTime, restricted);
     }
   }
 
-  private Scan scanAccessibleFiles(SourceRoots roots, RestrictedOutputs restricted)
-      throws IOException {
+  private Scan scanAccessibleFiles(
+      SourceRoots roots, Instant firstScanTime, RestrictedOutputs restricted) throws IOException {
     Set<Path> excludedPaths = roots.listUnrelatedPaths();
     if (!excludedPaths.isEmpty()) {
       // As with Ninja, an edge finds what an earlier build has written, and may keep or extend it.
@@ -161,7 +162,7 @@ public final class WorkspaceScanner {
             excludedPaths,
             filter,
             blobs,
-            new FileSnapshots(stateDirectory.getPath(), FIRST_SCAN_TIME.get(), blobs),
+            new FileSnapshots(stateDirectory.getPath(), firstScanTime, blobs),
             restricted);
     List<FileEntry> entries = new ArrayList<>();
     for (Path root : roots.roots()) {
