@@ -23,12 +23,13 @@ class CompletedCallIT {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"dd if=/dev/zero bs=1M count=1", "perl -e 'syswrite(STDOUT, q(x) x 1e6)'"})
+      strings = {"dd if=/dev/zero bs=1M count=1", "perl -e 'syswrite(STDOUT, q(x) x 1e6)'", "unzip -p rows.zip"})
   void taskCanAttachADebuggerToItsBlockedWriter(String writer) {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
     String script =
         """
+        seq 300000 >rows; python3 -m zipfile -c rows.zip rows
         mkfifo pipe; %s >pipe & writer=$!
         exec <pipe; head -c 1 >/dev/null; echo >>$PROBE/blocked; wait_for_gate end
         gdb -nx -batch -p $writer -ex bt >stack 2>&1 </dev/null; cat >/dev/null; wait
@@ -44,6 +45,27 @@ class CompletedCallIT {
 
     run.waitUntilSucceeded();
     assertThat(run.readArtifact("stack")).contains("#0");
+  }
+
+  @Test
+  void pauseDoesNotRerunABlockedWriterToWhichNothingAttaches() {
+    String source =
+        """
+        #include <unistd.h>
+
+        static char buffer[1 << 20];
+
+        int main(void) { return write(1, buffer, sizeof buffer) != sizeof buffer; }
+        """;
+    String script =
+        """
+        ./program | { head -c 1 >/dev/null; echo >>$PROBE/blocked; wait_for_gate resumed; wc -c; } >result
+        """;
+
+    TestRun run = runProgramWithPause(source, script);
+
+    assertThat(run.readArtifact("result")).isEqualTo(((1 << 20) - 1) + "\n");
+    assertThat(run.getStatus().path("extra_retries")).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.debug;
 
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
@@ -27,13 +28,8 @@ import org.slf4j.LoggerFactory;
 final class DebuggerGate implements SystemCallHandler, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DebuggerGate.class);
 
-  private static final int PTRACE_NUMBER = SeccompFilter.selectNumber(101, 117);
-  private static final int PTRACE_ATTACH = 16;
-  private static final int PTRACE_SEIZE = 0x4206;
   private static final SeccompFilter FILTER =
-      new SeccompFilter(
-          List.of(new SeccompFilter.Rule(PTRACE_NUMBER, 0, List.of(PTRACE_ATTACH, PTRACE_SEIZE))),
-          /* reportsUnknownCalls= */ false);
+ new SeccompFilter(List.of(AttachmentCounter.RULE), /* reportsUnknownCalls= */ false);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -138,7 +134,7 @@ final class DebuggerGate implements SystemCallHandler, Closeable {
 
   private boolean mayBeAttaching(int threadId) {
     String call = table.readText(threadId, "syscall");
-    return call.startsWith("running") || call.startsWith(PTRACE_NUMBER + " ");
+    return call.startsWith("running") || call.startsWith(AttachmentCounter.RULE.number() + " ");
   }
 
   private void revokePermission(int pid) throws IOException {

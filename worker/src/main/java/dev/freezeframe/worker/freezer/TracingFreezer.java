@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.freezer;
 
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
@@ -40,10 +41,10 @@ public final class TracingFreezer implements Freezer {
   private boolean foreignTracerFound;
 
   /** The parameters after {@code freezer} are those of {@link TaskTracer}. */
-  public TracingFreezer(Freezer freezer, Supplier<List<Integer>> pidSource, ProgramTraits traits) {
+  public TracingFreezer(Freezer freezer, Supplier<List<Integer>> pidSource, ProgramTraits traits, AttachmentCounter attachments) {
     this.freezer = freezer;
     this.pidSource = pidSource;
-    tracer = new TaskTracer(pidSource, freezer::usesSignals, traits);
+    tracer = new TaskTracer(pidSource, freezer::usesSignals, traits, attachments);
   }
 
   @Override

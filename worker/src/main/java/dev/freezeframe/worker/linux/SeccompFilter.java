@@ -38,6 +38,7 @@ public final class SeccompFilter {
    */
   public record Rule(int number, int argumentIndex, List<Integer> values) {}
 
+  private final List<Rule> rules;
   private final MemorySegment program;
 
   public SeccompFilter(List<Rule> rules) {
@@ -45,6 +46,7 @@ public final class SeccompFilter {
   }
 
   public SeccompFilter(List<Rule> rules, boolean reportsUnknownCalls) {
+    this.rules = List.copyOf(rules);
     long unknownCallAction = reportsUnknownCalls ? NOTIFY : ALLOW;
     List<Long> code = new ArrayList<>();
     code.add(encodeInstruction(LOAD_WORD, 0, 0, ARCHITECTURE_OFFSET));
@@ -68,6 +70,10 @@ public final class SeccompFilter {
   /** Returns the number that a system call has on this machine. */
   public static int selectNumber(int x86Number, int aarch64Number) {
     return SystemCall.isX86() ? x86Number : aarch64Number;
+  }
+
+  boolean hasRule(Rule rule) {
+    return rules.contains(rule);
   }
 
   /** Returns the address of a {@code struct sock_fprog}, which lives as long as this object. */

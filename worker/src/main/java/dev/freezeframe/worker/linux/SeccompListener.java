@@ -17,6 +17,7 @@ public final class SeccompListener {
   private static final long IOCTL_SET_FLAGS = 0x40082104L;
   private static final int FLAG_SYNC_WAKE_UP = 1;
   private static final long RESPONSE_CONTINUE = 1L << 32;
+  private static final long RESPONSE_ENOSYS = Integer.toUnsignedLong(-38);
 
   /** In earlier kernels, {@link #IOCTL_RECEIVE} does not return when the last process exits. */
   private static final boolean RECEIVE_DETECTS_EXIT = KernelVersion.isAtLeast("6.11");
@@ -27,6 +28,7 @@ public final class SeccompListener {
   private static final int DATA_OFFSET = 16;
 
   private final Descriptor descriptor;
+  private final AttachmentCounter attachments;
   private final Arena arena = Arena.ofAuto();
   private final MemorySegment notification = arena.allocate(NOTIFICATION_BYTES, Long.BYTES);
 
@@ -36,9 +38,12 @@ public final class SeccompListener {
   /** A {@code struct seccomp_notif_resp}, which also starts with the ID. */
   private final MemorySegment response = arena.allocateFrom(JAVA_LONG, 0, 0, RESPONSE_CONTINUE);
 
+  private final MemorySegment refusal = arena.allocateFrom(JAVA_LONG, 0, 0, RESPONSE_ENOSYS);
+
   private final MemorySegment pollRequest;
 
-  public SeccompListener(Descriptor descriptor) {
+  public SeccompListener(Descriptor descriptor, AttachmentCounter attachments) {
+    this.attachments = attachments;
     this.descriptor = descriptor;
     pollRequest = arena.allocateFrom(JAVA_INT, descriptor.getNumber(), Descriptor.POLLIN);
     // From Linux 6.6, the caller and this thread then take turns on one CPU.
@@ -70,6 +75,12 @@ public final class SeccompListener {
   public boolean continueCall() {
 
     return invokeIoctl(IOCTL_SEND, response);
+  }
+
+  /** Like {@link #continueCall}, but the call fails as if the kernel did not have it. */
+  public boolean refuseCall() {
+    refusal.set(JAVA_LONG, 0, getId());
+    return invokeIoctl(IOCTL_SEND, refusal);
   }
 
   /** Returns whether the caller still waits for {@link #continueCall}. */
@@ -121,6 +132,7 @@ public final class SeccompListener {
       notification.setAtIndex(JAVA_LONG, index, 0);
     }
     response.set(JAVA_LONG, 0, getId());
+    attachments.inspectCall(this);
     return true;
   }
 

@@ -17,6 +17,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,9 @@ public final class AccessRecorder implements SystemCallHandler {
 
   /** Takes about 60 MB. A compile makes a thousand distinct accesses. */
   private static final int MAX_ACCESS_COUNT = 200_000;
+
+  /** Their libuv batches {@code epoll_ctl} calls in an io_uring if the kernel permits one. */
+  private static final Pattern CMAKE_PROGRAM = Pattern.compile(".*/bin/(cmake|cpack|ctest)");
 
   private final Instant startTime = Instant.now();
 
@@ -156,13 +160,17 @@ public final class AccessRecorder implements SystemCallHandler {
   private void handleCall(SeccompListener listener) {
     int accessCount = accesses.size();
     Optional<String> failure = Optional.empty();
+    boolean refused = false;
     try {
       allocations.ifPresent(observer -> observer.inspectCall(listener));
-      inspectCall(listener);
+      refused = isOptionalRingSetup(listener);
+      if (!refused) {
+        inspectCall(listener);
+      }
     } catch (IOException | RuntimeException e) {
       failure = Optional.of(String.valueOf(e.getMessage()));
     }
-    if (!listener.continueCall()) {
+    if (!(refused ? listener.refuseCall() : listener.continueCall())) {
       // An interrupted call has not executed. If it is restarted, it arrives again.
       workingDirectory.invalidateDirectory();
       while (accesses.size() > accessCount) {
@@ -175,6 +183,14 @@ public final class AccessRecorder implements SystemCallHandler {
       incompletenessReason = failure;
       accesses.clear();
     }
+  }
+
+  /** A ring can access files unobserved. The programs of CMake work the same without one. */
+  private boolean isOptionalRingSetup(SeccompListener listener) throws IOException {
+    return listener.getNumber() == ObservedCall.IO_URING_SETUP.getNumber()
+        && listener.hasNativeArchitecture()
+        && arguments != null
+        && arguments.readProcessLink("exe").filter(CMAKE_PROGRAM.asMatchPredicate()).isPresent();
   }
 
   /** Appends the accesses that the task makes for the first time. */

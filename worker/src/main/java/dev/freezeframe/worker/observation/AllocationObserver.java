@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.observation;
 
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.FileStatusReader;
 import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
@@ -29,6 +30,7 @@ public final class AllocationObserver implements SystemCallHandler {
       new SeccompFilter(
           List.of(
               ObservedCall.FALLOCATE.createRule(),
+              AttachmentCounter.RULE,
               new SeccompFilter.Rule(
                   ObservedCall.SECCOMP.getNumber(),
                   1,

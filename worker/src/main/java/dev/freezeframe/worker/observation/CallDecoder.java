@@ -106,6 +106,7 @@ final class CallDecoder {
           KILL,
           PIDFD_SEND_SIGNAL,
           FALLOCATE,
+          PTRACE,
           RT_SIGACTION,
           RT_SIGQUEUEINFO,
           RT_TGSIGQUEUEINFO,

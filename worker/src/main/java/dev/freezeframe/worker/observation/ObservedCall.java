@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.observation;
 
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.SeccompFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,6 +89,8 @@ enum ObservedCall {
   UTIMES(235, -1),
   // For the AllocationObserver.
   FALLOCATE(285, 47),
+  // For the AttachmentCounter.
+  PTRACE(101, 117),
   // To detect that the filter has failed a call.
   EXIT_GROUP(231, 94),
   KILL(62, 129),
@@ -132,6 +135,7 @@ enum ObservedCall {
   SeccompFilter.Rule createRule() {
     return switch (this) {
       case FALLOCATE -> new SeccompFilter.Rule(number, 1, AllocationObserver.ALLOCATING_MODES);
+      case PTRACE -> AttachmentCounter.RULE;
       case KILL, PIDFD_SEND_SIGNAL, RT_SIGQUEUEINFO, TKILL ->
           new SeccompFilter.Rule(number, 1, SignalInterruptions.USER_SIGNALS);
       case RT_TGSIGQUEUEINFO, TGKILL ->

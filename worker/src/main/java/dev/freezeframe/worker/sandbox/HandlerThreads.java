@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.DescriptorKeeper;
 import dev.freezeframe.worker.linux.DescriptorSockets;
@@ -34,7 +35,7 @@ record HandlerThreads(DescriptorKeeper listeners) {
    *     closed
    */
   record Connection(
-      SeccompFilter filter, Descriptor socket, CompletableFuture<Boolean> listenerReceived)
+      SeccompFilter filter, Descriptor socket, CompletableFuture<Boolean> listenerReceived, AttachmentCounter attachments)
       implements AutoCloseable {
     @Override
     public void close() {
@@ -45,18 +46,19 @@ record HandlerThreads(DescriptorKeeper listeners) {
   Connection startHandler(SystemCallHandler handler) throws IOException {
     Descriptor.Pipe sockets = DescriptorSockets.createPair();
     var listenerReceived = new CompletableFuture<Boolean>();
+    var attachments = new AttachmentCounter();
     try {
-      THREADS.execute(() -> runHandler(handler, sockets.readEnd(), listenerReceived));
+      THREADS.execute(() -> runHandler(handler, sockets.readEnd(), listenerReceived, attachments));
     } catch (OutOfMemoryError e) {
       // The JVM reports a limit on processes in this way.
       sockets.close();
       throw new IOException("cannot create a thread: " + e.getMessage(), e);
     }
-    return new Connection(handler.getFilter(), sockets.writeEnd(), listenerReceived);
+    return new Connection(handler.getFilter(), sockets.writeEnd(), listenerReceived, attachments);
   }
 
   private void runHandler(
-      SystemCallHandler handler, Descriptor socket, CompletableFuture<Boolean> listenerReceived) {
+      SystemCallHandler handler, Descriptor socket, CompletableFuture<Boolean> listenerReceived, AttachmentCounter attachments) {
     // A handler preempts tasks, but no thread of a freeze. At the tasks' idle priority it could
     // starve inside Java code, and every safepoint of the JVM would wait for it.
     SchedulingPolicy.BATCH.tryApply(0);
@@ -64,6 +66,7 @@ record HandlerThreads(DescriptorKeeper listeners) {
     try (socket) {
       listener = DescriptorSockets.receiveDescriptor(socket);
       if (listener.isPresent()) {
+        attachments.recordFilter(handler.getFilter());
         listeners.addDescriptor(listener.get());
       }
     } catch (ErrnoException e) {
@@ -71,12 +74,12 @@ record HandlerThreads(DescriptorKeeper listeners) {
     } finally {
       listenerReceived.complete(listener.isPresent());
     }
-    listener.ifPresent(descriptor -> handleCalls(handler, descriptor));
+    listener.ifPresent(descriptor -> handleCalls(handler, descriptor, attachments));
   }
 
-  private void handleCalls(SystemCallHandler handler, Descriptor listener) {
+  private void handleCalls(SystemCallHandler handler, Descriptor listener, AttachmentCounter attachments) {
     try {
-      handler.handleCalls(new SeccompListener(listener));
+      handler.handleCalls(new SeccompListener(listener, attachments));
     } finally {
       listeners.removeDescriptor(listener);
       listener.close();

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.disturbance.KnownProgramTraits;
@@ -106,6 +107,7 @@ final class LinuxSandbox implements Sandbox {
       SandboxSetup setup,
       SchedulingPolicy policy,
       Optional<CgroupFreezer> cgroupFreezer,
+      AttachmentCounter attachments,
       Consumer<SandboxExit> exitListener) {
     this.supervisor = supervisor;
     this.attacher = attacher;
@@ -129,7 +131,7 @@ final class LinuxSandbox implements Sandbox {
                     cgroupFreezer.get(), rootSource, buffer, inspector::recordSignal)
                 : supervisor.coverUntaggedOrphans(new SignalFreezer(rootSource, buffer)),
             () -> listPids(new ProcessTable()),
-            new KnownProgramTraits());
+            new KnownProgramTraits(), attachments);
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 

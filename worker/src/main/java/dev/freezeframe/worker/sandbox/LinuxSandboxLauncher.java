@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
 import dev.freezeframe.worker.freezer.CgroupTree;
 import dev.freezeframe.worker.linux.Descriptor;
@@ -165,6 +166,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
               setup,
               specification.policy(),
               cgroup,
+              connection == null ? new AttachmentCounter() : connection.attachments(),
               exitListener);
       supervisor.getLoop().submitAction(() -> supervisor.addSandbox(sandbox));
       return sandbox;

@@ -1,58 +1,93 @@
 package dev.freezeframe.worker.tracer;
 
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * The threads that stay traced until their call is complete. A thread has only one tracer, so a
- * completion is an interruption unless no process of the task can have tried to attach during it.
+ * completion is an interruption unless no process of the task has tried to attach during it.
  */
 final class OpenCompletions {
-  private record Completion(String description, ProcessSnapshot initialProcesses) {}
+  /** The state of the task when a completion began. */
+  private sealed interface Baseline {}
+
+  private record RequestCount(OptionalLong value) implements Baseline {}
+
+  /** For a task without a seccomp filter. */
+  private record Processes(ProcessSnapshot snapshot) implements Baseline {}
+
+  private record Completion(String description, Baseline baseline) {}
 
   private final Supplier<List<Integer>> pidSource;
   private final ProgramTraits traits;
+  private final AttachmentCounter attachments;
   private final Consumer<String> interruptionListener;
   private final Map<TaskThread, Completion> completions = new ConcurrentHashMap<>();
 
   OpenCompletions(
       Supplier<List<Integer>> pidSource,
       ProgramTraits traits,
+      AttachmentCounter attachments,
       Consumer<String> interruptionListener) {
     this.pidSource = pidSource;
     this.traits = traits;
+    this.attachments = attachments;
     this.interruptionListener = interruptionListener;
   }
 
-  /** Does nothing for {@code dd} and {@code unzip}, which no stop may disturb. */
+  /** Snapshots are too coarse for {@code dd} and {@code unzip}, which a stop alone may not disturb. */
   void openCompletion(TaskThread thread, String callName, ProcessTable table) {
-    if (!completions.containsKey(thread)
-        && !traits.repeatsShortWrite(thread.pid())
-        && !traits.repeatsShortRead(thread.pid())) {
-      String description =
-          "%s was traced until the end of its %s, so that no debugger of the task could attach"
-              .formatted(thread.describeProcess(table), callName);
-      completions.put(thread, new Completion(description, readSnapshot(thread, table)));
+    OptionalLong requestCount = attachments.findRequestCount();
+    if (completions.containsKey(thread)
+        || (requestCount.isEmpty()
+            && (traits.repeatsShortWrite(thread.pid()) || traits.repeatsShortRead(thread.pid())))) {
+      return;
+    }
+    String description =
+        "%s was traced until the end of its %s, so that no debugger of the task could attach"
+            .formatted(thread.describeProcess(table), callName);
+    Baseline baseline =
+        requestCount.isPresent()
+            ? new RequestCount(requestCount)
+            : new Processes(readSnapshot(thread, table));
+    completions.put(thread, new Completion(description, baseline));
+  }
+
+  /**
+   * Runs {@code release}, which ends the tracing of {@code thread}. Processes end as soon as it
+   * continues, so a snapshot is compared before. A request is refused until then, so the count is
+   * compared after.
+   */
+  void closeCompletion(TaskThread thread, ProcessTable table, Runnable release) {
+    Completion completion = completions.get(thread);
+    if (completion != null && completion.baseline() instanceof Processes(ProcessSnapshot initial)) {
+      if (readSnapshot(thread, table).mayHaveHadTracer(initial)) {
+        interruptionListener.accept(completion.description());
+      }
+      completions.remove(thread);
+    }
+    release.run();
+    if (completion != null && completion.baseline() instanceof RequestCount) {
+      reportUnlessUnnoticed(completion);
+      completions.remove(thread);
     }
   }
 
-  /** Must precede the release of {@code thread}. */
-  void closeCompletion(TaskThread thread, ProcessTable table) {
-    Completion completion = completions.get(thread);
-    if (completion != null
-        && readSnapshot(thread, table).mayHaveHadTracer(completion.initialProcesses())) {
+  /** Judges the completions that the end of the task has left open. Thread-safe. */
+  void reportRemainingCompletions() {
+    completions.values().forEach(this::reportUnlessUnnoticed);
+  }
+
+  private void reportUnlessUnnoticed(Completion completion) {
+    if (!completion.baseline().equals(new RequestCount(attachments.findRequestCount()))) {
       interruptionListener.accept(completion.description());
     }
-    completions.remove(thread);
-  }
-
-  /** Reports the completions that the end of the task has left open. Thread-safe. */
-  void reportRemainingCompletions() {
-    completions.values().stream().map(Completion::description).forEach(interruptionListener);
   }
 
   private ProcessSnapshot readSnapshot(TaskThread thread, ProcessTable table) {

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.tracer;
 
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ThreadPriority;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,8 +57,8 @@ public final class TaskTracer implements AutoCloseable {
    * @param usesSignals whether the freezer stops the process with a given PID with SIGSTOP
    */
   public TaskTracer(
-      Supplier<List<Integer>> pidSource, IntPredicate usesSignals, ProgramTraits traits) {
-    completions = new OpenCompletions(pidSource, traits, this::recordInterruption);
+      Supplier<List<Integer>> pidSource, IntPredicate usesSignals, ProgramTraits traits, AttachmentCounter attachments) {
+    completions = new OpenCompletions(pidSource, traits, attachments, this::recordInterruption);
     traceeSetFactory =
         () -> new TraceeSet(pidSource, usesSignals, traits, completions, this::recordInterruption);
   }

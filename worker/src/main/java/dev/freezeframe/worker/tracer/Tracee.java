@@ -129,8 +129,7 @@ final class Tracee {
     if (signal != Signal.KILL.getNumber() && signal != Signal.PIPE.getNumber()) {
       unfinishedCallName.ifPresent(this::reportInterruption);
     }
-    context.completions().closeCompletion(thread, context.table());
-    ptrace.reapThread(thread.pid(), threadId);
+    context.completions().closeCompletion(thread, context.table(), () -> ptrace.reapThread(thread.pid(), threadId));
     state = new Released();
   }
 
@@ -245,15 +244,15 @@ final class Tracee {
   /** Releases a held thread. */
   void detach() {
     if (state instanceof Held(Trap trap)) {
-      context.completions().closeCompletion(thread, context.table());
-      if (childSignalDeferred) {
-        Signal.CHILD.sendToThread(thread.pid(), threadId);
-      }
-      state =
-          ptrace.tryDetach(threadId, trap.getDequeuedSignal())
-              ? new Released()
-              : new Interrupting();
+      context.completions().closeCompletion(thread, context.table(), () -> detachFrom(trap));
     }
+  }
+
+  private void detachFrom(Trap trap) {
+    if (childSignalDeferred) {
+      Signal.CHILD.sendToThread(thread.pid(), threadId);
+    }
+    state = ptrace.tryDetach(threadId, trap.getDequeuedSignal()) ? new Released() : new Interrupting();
   }
 
   private void trapAgain(int signal) {

@@ -151,6 +151,21 @@ class RootObservationTest {
     assertThat(plain.recorder().mayHaveFailedCall(0)).isFalse();
   }
 
+  /** Like libuv, the program goes on without a ring. */
+  @Test
+  void refusesTheRingOfCMakeAndStillObservesIt() throws Exception {
+    build.createFiles(
+        """
+        mkdir bin; cc -x c -o bin/cmake - <<'EOF'
+        #include <errno.h>
+        #include <unistd.h>
+        int main(void) { return syscall(425, 0, 0) != -1 || errno != ENOSYS; }
+        EOF
+        """);
+
+    assertThat(build.describeCommand("bin/cmake && cat a")).contains("FILE a");
+  }
+
   @Test
   void letsAChildsExitInterruptARead() throws Exception {
     String program =

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.observation.AllocationObserver;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,11 +36,6 @@ class PausedProgramsTest {
   private static final String READER =
       " | { dd bs=1 count=5000 status=none; " + WAIT + "; cat; } | cksum";
 
-  /** Starts no process meanwhile, so that none can have tried to attach to its writer. */
-  private static final String SINGLE_PROCESS_READER =
-      " | { dd bs=1 count=5000 status=none; until [ -e end ]; do echo >>heartbeat; done; exec cat; }"
-          + " | cksum";
-
   @TempDir static Path inputDirectory;
 
   @Parameter LauncherKind kind;
@@ -63,14 +60,11 @@ class PausedProgramsTest {
   }
 
   static List<String> listCommands() {
-    Stream<String> completedWriters =
+    Stream<String> writers =
         Stream.of(
             "python3 -u -c 'print(\"x\" * 1000000)'",
             "python3 -c 'import os; os.write(1, b\"x\" * 1000000)'",
             "perl -e 'syswrite(STDOUT, q(x) x 1e6)'",
-            "cmake -E cat $INPUT/rows");
-    Stream<String> writers =
-        Stream.of(
             "bash -c 'printf %1000000s x'",
             "printf %1000000s x",
             // The stop of its child sends this shell a SIGCHLD, for which it has a handler.
@@ -84,6 +78,7 @@ class PausedProgramsTest {
             "sort $INPUT/rows",
             "sed p $INPUT/rows",
             "awk 1 $INPUT/rows",
+            "cmake -E cat $INPUT/rows",
             "xz -T2 -c $INPUT/random",
             "ar p $INPUT/rows.a",
             "cc -S $INPUT/variables.c -o -",
@@ -110,12 +105,7 @@ class PausedProgramsTest {
                 + "; echo; } | node -e 'const timer = setTimeout(() => console.log(0), 6e5);"
                 + " process.stdin.on(\"data\", () => { clearTimeout(timer); console.log(1); });"
                 + " fs.writeFileSync(\"ready\", \"\")'");
-    return Stream.of(
-            completedWriters.map(writer -> writer + SINGLE_PROCESS_READER),
-            writers.map(writer -> writer + READER),
-            others)
-        .flatMap(commands -> commands)
-        .toList();
+    return Stream.concat(writers.map(writer -> writer + READER), others).toList();
   }
 
   @ParameterizedTest
@@ -139,7 +129,7 @@ class PausedProgramsTest {
   }
 
   private TestTask launchCommand(String command) throws IOException {
-    TestTask task = fixture.launchTask("INPUT=" + inputDirectory + "; " + command);
+    TestTask task = fixture.launchTask("INPUT=" + inputDirectory + "; " + command, List.of(), List.of(), Optional.empty(), Optional.of(new AllocationObserver((_, _, _) -> {})));
     task.waitForHeartbeat();
     waitUntil(() -> !command.contains("ready") || Files.exists(task.directory().resolve("ready")));
     return task;
