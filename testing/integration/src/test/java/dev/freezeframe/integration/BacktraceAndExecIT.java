@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.Polling;
+import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
@@ -25,6 +26,36 @@ class BacktraceAndExecIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster("--workers", 2);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @Test
+  void editAtABreakpointThatWasSetAfterTheSaveReachesTheArtifact() {
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask("rows", probe.createCommand("wait_for_gate write; seq 500000 >rows"))
+        .outputs("rows");
+    TestRun run = workflow.submit();
+    run.waitForTaskState("rows", "running");
+    String peer = run.getTask("rows").path("worker").asText().equals("worker-1") ? "worker-2" : "worker-1";
+    // The save cannot end without its second copy.
+    cluster.suspendNode(peer);
+    try {
+      probe.openGate("write");
+      Polling.waitUntil("the save has begun", () -> run.getTask("rows").path("waiting_detail").asText().contains("outputs"));
+      run.pause();
+      run.runJson("break", "rows", "--at", "after");
+    } finally {
+      cluster.resumeNode(peer);
+    }
+    run.resumeThroughApi();
+    run.waitUntilFrozen();
+
+    run.runCommand("exec", "rows", "--", "sh", "-c", "echo edited >>rows").expectExitCode(0);
+    run.resume();
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("rows").lines().toList().getLast()).isEqualTo("edited");
+  }
 
   @Test
   void examinesFrozenTask() {

@@ -69,6 +69,43 @@ class CompletedCallIT {
   }
 
   @Test
+  @KnownIssue("pause-redirects-call-on-replaced-descriptor")
+  void blockedWriteKeepsThePipeThatAnotherThreadHasReplaced() {
+    String source =
+        """
+        #include <pthread.h>
+        #include <stdio.h>
+        #include <unistd.h>
+
+        static char buffer[1 << 20];
+
+        static void *write_buffer(void *unused) { return (void *) write(3, buffer, sizeof buffer); }
+
+        int main(int argument_count, char **arguments) {
+          pthread_t thread;
+          pthread_create(&thread, NULL, write_buffer, NULL);
+          while (access("replace", F_OK) != 0) usleep(20000);
+          dup2(4, 3);
+          puts("replaced");
+          fflush(stdout);
+          pthread_join(thread, NULL);
+        }
+        """;
+    String script =
+        """
+        mkfifo first second
+        ./program >>$PROBE/blocked 3>first 4>second &
+        exec 3<first 4<second
+        head -c 1 <&3 >/dev/null; : >replace; wait_for_gate resumed
+        cat <&4 >/dev/null & wc -c <&3 >result; wait
+        """;
+
+    TestRun run = runProgramWithPause(source, script);
+
+    assertThat(run.readArtifact("result")).isEqualTo(((1 << 20) - 1) + "\n");
+  }
+
+  @Test
   void cgroupPauseDoesNotRerunATaskThatTracesItself() throws Exception {
     try (TemporaryCgroup cgroup = TemporaryCgroup.createOrSkipTest();
         TestCluster cgroupCluster =

@@ -447,6 +447,11 @@ public final class Attempt {
       // No producer can finish during a step of this task.
       endStep();
     } else if (!isCurrentEpoch(reportedResultEpoch) && evaluateEndBreakpoints()) {
+      if (ports.execution().wasTouchedSinceSave()) {
+        enterStage(Stage.TERMINATED, "exec may have changed the saved files");
+        saveResult();
+        return;
+      }
       Epoch epoch = getEpoch();
       reportedResultEpoch = Optional.of(epoch);
       PhaseTimes times = phases.finishMeasurement(ports.endpoint().getReceiveWaitNanos());

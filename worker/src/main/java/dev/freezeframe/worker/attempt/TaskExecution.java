@@ -82,6 +82,11 @@ public interface TaskExecution {
    */
   void saveResult(Termination termination, Consumer<AttemptResult> onSaved);
 
+  /** Returns whether {@code exec} has started a command since the last {@link #saveResult}. */
+  default boolean wasTouchedSinceSave() {
+    return false;
+  }
+
   /**
    * Abandons whatever is in progress, kills every process, destroys the endpoint and deletes the
    * sandbox. It calls back once no process exists and none can be started.

@@ -32,6 +32,7 @@ final class AttemptExecution implements TaskExecution {
   private final CompletableFuture<Boolean> processesGone = new CompletableFuture<>();
 
   private volatile Optional<Sandbox> sandbox = Optional.empty();
+  private volatile boolean touchedSinceSave;
   private boolean launchStarted;
   private boolean launching;
   private boolean destroyed;
@@ -170,7 +171,19 @@ final class AttemptExecution implements TaskExecution {
 
   @Override
   public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
+    touchedSinceSave = false;
     pendingSteps.add(() -> onSaved.accept(steps.saveResult(termination)));
+  }
+
+  /** Thread-safe. */
+  void recordExec() {
+    steps.recordExec();
+    touchedSinceSave = true;
+  }
+
+  @Override
+  public boolean wasTouchedSinceSave() {
+    return touchedSinceSave;
   }
 
   /**

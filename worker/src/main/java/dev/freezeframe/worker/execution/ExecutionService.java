@@ -90,7 +90,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
 
   /** Marks the result of {@code attempt} as one that need not follow from its inputs. */
   public void recordExec(AttemptId attempt) {
-    Optional.ofNullable(executions.get(attempt)).ifPresent(entry -> entry.steps().recordExec());
+    Optional.ofNullable(executions.get(attempt)).ifPresent(entry -> entry.execution().recordExec());
   }
 
   /** Keeps the sandbox of {@code attempt}, should it fail or have failed, until the result runs. */

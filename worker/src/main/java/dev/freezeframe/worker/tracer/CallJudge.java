@@ -9,6 +9,7 @@ import dev.freezeframe.worker.linux.Ptrace;
 import dev.freezeframe.worker.linux.Registers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +49,10 @@ final class CallJudge {
           BlockingCall.PAUSE,
           BlockingCall.RT_SIGSUSPEND);
 
+  /** These wait on the descriptor in their first argument. */
+  private static final Set<BlockingCall> DESCRIPTOR_CALLS =
+      EnumSet.of(BlockingCall.ACCEPT, BlockingCall.ACCEPT4, BlockingCall.READ, BlockingCall.READV, BlockingCall.RECVFROM, BlockingCall.RECVMSG, BlockingCall.SENDMSG, BlockingCall.SENDTO, BlockingCall.WRITE, BlockingCall.WRITEV);
+
   private static final Set<TransferCall> PLAIN_TRANSFERS =
       EnumSet.of(
           TransferCall.READ, TransferCall.WRITE, TransferCall.PREAD64, TransferCall.PWRITE64);
@@ -80,8 +85,13 @@ final class CallJudge {
   /** Judges a thread that is in a ptrace stop. */
   CallOutcome judgeRegisters(TaskThread thread, Registers registers) {
     long result = registers.getResult();
-    if (!registers.isReturningFromCall() || (result < 0 && result != EINTR)) {
+    if (!registers.isReturningFromCall()) {
       return UNAFFECTED;
+    }
+    if (result < 0 && result != EINTR) {
+      return result == ERESTARTSYS && hasLostDescriptor(thread, registers)
+          ? new CallOutcome.Interrupted(describeCall(registers.getCallNumber()))
+          : UNAFFECTED;
     }
     if (!registers.usesNativeConvention()) {
       // The result is also 0 at the entry of a program or a signal handler.
@@ -108,11 +118,33 @@ final class CallJudge {
     }
     try {
       CallOutcome outcome = new Transfer(thread, call.get(), registers, memory).findOutcome();
+      if (call.get() == TransferCall.WRITE
+          && result != registers.getArgument(2)
+          && hasLostDescriptor(thread, registers)) {
+        return interrupted;
+      }
       return outcome instanceof CallOutcome.Shortened && repeatsTransfer(thread, call.get())
           ? UNAFFECTED
           : outcome;
     } catch (IOException _) {
       return interrupted;
+    }
+  }
+
+  /**
+   * Returns whether another thread has closed the descriptor of an interrupted call, or replaced it
+   * by a file on which no call is interrupted. The call itself has kept the original file open.
+   */
+  private boolean hasLostDescriptor(TaskThread thread, Registers registers) {
+    if (!registers.usesNativeConvention()
+        || BlockingCall.findCall(registers.getCallNumber()).filter(DESCRIPTOR_CALLS::contains).isEmpty()
+        || thread.readStatus(table).getNumber("Threads") <= 1) {
+      return false;
+    }
+    try {
+      return FileKind.classifyDescriptor(thread, registers.getArgument(0)) == FileKind.STORAGE;
+    } catch (IOException e) {
+      return e instanceof NoSuchFileException;
     }
   }
 

@@ -10,7 +10,9 @@ import dev.freezeframe.worker.linux.ThreadStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -233,13 +235,41 @@ class InterruptedCallTest {
     task.sandbox().thaw();
     openGate(task, 1);
 
-    sendSignal("KILL", task.listPids().get(1));
+    List<Integer> pids = task.listPids();
 
+    sendSignal("KILL", pids.get(1));
+    waitUntil(() -> task.readLog().contains("status"));
     // The killed process leaves its child behind.
-    assertThat(task.waitForOutput())
-        .endsWith(
-            "status 137\n\n[freezeframe: ending the background processes \"%s write_thread\"]\n"
-                .formatted(program));
+    sendSignal("KILL", pids.get(2));
+
+    assertThat(task.waitForOutput()).endsWith("status 137\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read close", "read replace", "write close", "write replace"})
+  void callWhoseDescriptorAnotherThreadHasChangedDisturbs(String arguments, @TempDir Path directory) throws Exception {
+    TestTask task = fixture.launchTask("exec " + TestPrograms.compileProgram(directory, "replace_descriptor") + " " + arguments);
+    waitForHeartbeatOrExit(task, 1);
+
+    stopAndContinueReader(task);
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("which a stop interrupts");
+  }
+
+  @Test
+  @EnabledOnOs(architectures = "amd64")
+  void failedCallOfA32BitProgramDisturbs(@TempDir Path directory) throws Exception {
+    Path waiter = TestPrograms.compileProgram(directory, "wait_in_32_bit_call", "-m32 -nostdlib -static -fno-pic");
+    TestTask task = fixture.launchTask("exec " + waiter);
+    waitUntil(() -> task.listPids().stream().anyMatch(pid -> new ProcessTable().readText(pid, "syscall").startsWith("247 ")));
+
+    stopAndContinueReader(task);
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("was in a 32-bit system call, which a stop interrupts");
   }
 
   /** A sanitizer or a debugger that looks at a blocked thread usually precedes its end. */

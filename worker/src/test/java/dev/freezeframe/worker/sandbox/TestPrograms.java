@@ -14,10 +14,14 @@ public final class TestPrograms {
    * Returns the executable of the resource {@code name}.c, which is created in {@code directory}.
    */
   public static Path compileProgram(Path directory, String name) throws Exception {
+    return compileProgram(directory, name, "-pthread");
+  }
+
+  static Path compileProgram(Path directory, String name, String options) throws Exception {
     try (InputStream source = TestPrograms.class.getResourceAsStream(name + ".c")) {
       Files.copy(source, directory.resolve(name + ".c"));
     }
-    runScript(directory, "cc -pthread %1$s.c -o %1$s".formatted(name));
+    runScript(directory, "cc %2$s %1$s.c -o %1$s".formatted(name, options));
     return directory.resolve(name);
   }
 
