@@ -4,12 +4,11 @@
 - **How it showed:** After a resume, LeakSanitizer reported a false leak, and gdb in a script saved no stack.
 - **Cause:** The worker traces a thread until it has completed its blocked write, and a thread has only one tracer.
 - **Fix:** Compilers, utilities and shells repeat a short write themselves, so their calls are no longer completed. For other programs the
-  completion disturbs unless no tracer can have existed during it: no process has ended, and none can call `ptrace`.
+  completion disturbs if the task's seccomp filter reports a request to attach during it. Without a filter it disturbs unless no tracer can
+  have existed: no process has ended, and none can call `ptrace`.
 - **Test:** `CompletedCallIT#taskCanAttachADebuggerToItsBlockedWriter`, `InterruptedCallTest#completionBesideAPossibleTracerDisturbs` and
   `#writerThatRepeatsAShortWriteIsNotTracedAfterTheThaw`
-- **Cost and limits:** Python, Perl or a C program that is blocked in a partial write runs again if another process of its task ends before
-  that write does. `PausedProgramsTest` therefore gives these writers a reader that starts no programs. The calls of `dd` and `unzip` are
-  completed without the check, because a pause must not rerun them.
-- **Rejected:** A first fix counted only a thread that ended before its call did. A seccomp filter on `ptrace` would be exact, but would
-  take every task's only listener. Code injected into the process would need no tracer, but would change its stack for debuggers and
-  unwinders. Neither was built.
+- **Cost and limits:** Without a filter, Python, Perl or a C program that is blocked in a partial write runs again if another process of its
+  task ends before that write does. The calls of `dd` and `unzip` are then completed without a check, because a pause must not rerun them.
+- **Rejected:** A first fix counted only a thread that ended before its call did. Comparing processes in every task reran a script that
+  writes to a shell loop. Code injected into the process would need no tracer, but would change its stack for debuggers and unwinders.
