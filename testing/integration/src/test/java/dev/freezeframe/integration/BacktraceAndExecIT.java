@@ -36,12 +36,15 @@ class BacktraceAndExecIT {
         .outputs("rows");
     TestRun run = workflow.submit();
     run.waitForTaskState("rows", "running");
-    String peer = run.getTask("rows").path("worker").asText().equals("worker-1") ? "worker-2" : "worker-1";
+    String peer =
+        run.getTask("rows").path("worker").asText().equals("worker-1") ? "worker-2" : "worker-1";
     // The save cannot end without its second copy.
     cluster.suspendNode(peer);
     try {
       probe.openGate("write");
-      Polling.waitUntil("the save has begun", () -> run.getTask("rows").path("waiting_detail").asText().contains("outputs"));
+      Polling.waitUntil(
+          "the save has begun",
+          () -> run.getTask("rows").path("waiting_detail").asText().contains("outputs"));
       run.pause();
       run.runJson("break", "rows", "--at", "after");
     } finally {

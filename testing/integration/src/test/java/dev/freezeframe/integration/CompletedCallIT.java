@@ -23,7 +23,11 @@ class CompletedCallIT {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"dd if=/dev/zero bs=1M count=1", "perl -e 'syswrite(STDOUT, q(x) x 1e6)'", "unzip -p rows.zip"})
+      strings = {
+        "dd if=/dev/zero bs=1M count=1",
+        "perl -e 'syswrite(STDOUT, q(x) x 1e6)'",
+        "unzip -p rows.zip"
+      })
   void taskCanAttachADebuggerToItsBlockedWriter(String writer) {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();

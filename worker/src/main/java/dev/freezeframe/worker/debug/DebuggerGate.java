@@ -29,7 +29,7 @@ final class DebuggerGate implements SystemCallHandler, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DebuggerGate.class);
 
   private static final SeccompFilter FILTER =
- new SeccompFilter(List.of(AttachmentCounter.RULE), /* reportsUnknownCalls= */ false);
+      new SeccompFilter(List.of(AttachmentCounter.RULE), /* reportsUnknownCalls= */ false);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 

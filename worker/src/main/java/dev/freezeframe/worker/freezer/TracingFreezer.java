@@ -41,7 +41,11 @@ public final class TracingFreezer implements Freezer {
   private boolean foreignTracerFound;
 
   /** The parameters after {@code freezer} are those of {@link TaskTracer}. */
-  public TracingFreezer(Freezer freezer, Supplier<List<Integer>> pidSource, ProgramTraits traits, AttachmentCounter attachments) {
+  public TracingFreezer(
+      Freezer freezer,
+      Supplier<List<Integer>> pidSource,
+      ProgramTraits traits,
+      AttachmentCounter attachments) {
     this.freezer = freezer;
     this.pidSource = pidSource;
     tracer = new TaskTracer(pidSource, freezer::usesSignals, traits, attachments);

@@ -35,7 +35,10 @@ record HandlerThreads(DescriptorKeeper listeners) {
    *     closed
    */
   record Connection(
-      SeccompFilter filter, Descriptor socket, CompletableFuture<Boolean> listenerReceived, AttachmentCounter attachments)
+      SeccompFilter filter,
+      Descriptor socket,
+      CompletableFuture<Boolean> listenerReceived,
+      AttachmentCounter attachments)
       implements AutoCloseable {
     @Override
     public void close() {
@@ -58,7 +61,10 @@ record HandlerThreads(DescriptorKeeper listeners) {
   }
 
   private void runHandler(
-      SystemCallHandler handler, Descriptor socket, CompletableFuture<Boolean> listenerReceived, AttachmentCounter attachments) {
+      SystemCallHandler handler,
+      Descriptor socket,
+      CompletableFuture<Boolean> listenerReceived,
+      AttachmentCounter attachments) {
     // A handler preempts tasks, but no thread of a freeze. At the tasks' idle priority it could
     // starve inside Java code, and every safepoint of the JVM would wait for it.
     SchedulingPolicy.BATCH.tryApply(0);
@@ -77,7 +83,8 @@ record HandlerThreads(DescriptorKeeper listeners) {
     listener.ifPresent(descriptor -> handleCalls(handler, descriptor, attachments));
   }
 
-  private void handleCalls(SystemCallHandler handler, Descriptor listener, AttachmentCounter attachments) {
+  private void handleCalls(
+      SystemCallHandler handler, Descriptor listener, AttachmentCounter attachments) {
     try {
       handler.handleCalls(new SeccompListener(listener, attachments));
     } finally {

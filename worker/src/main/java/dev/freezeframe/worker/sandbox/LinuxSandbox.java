@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.disturbance.KnownProgramTraits;
@@ -9,6 +8,7 @@ import dev.freezeframe.worker.freezer.CombinedFreezer;
 import dev.freezeframe.worker.freezer.KernelWaits;
 import dev.freezeframe.worker.freezer.SignalFreezer;
 import dev.freezeframe.worker.freezer.TracingFreezer;
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.ParentThread;
 import dev.freezeframe.worker.linux.ProcessSummary;
@@ -131,7 +131,8 @@ final class LinuxSandbox implements Sandbox {
                     cgroupFreezer.get(), rootSource, buffer, inspector::recordSignal)
                 : supervisor.coverUntaggedOrphans(new SignalFreezer(rootSource, buffer)),
             () -> listPids(new ProcessTable()),
-            new KnownProgramTraits(), attachments);
+            new KnownProgramTraits(),
+            attachments);
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 

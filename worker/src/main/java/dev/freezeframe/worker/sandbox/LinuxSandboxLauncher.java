@@ -1,8 +1,8 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
 import dev.freezeframe.worker.freezer.CgroupTree;
+import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessSpawner;

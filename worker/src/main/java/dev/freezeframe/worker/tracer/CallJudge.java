@@ -51,7 +51,17 @@ final class CallJudge {
 
   /** These wait on the descriptor in their first argument. */
   private static final Set<BlockingCall> DESCRIPTOR_CALLS =
-      EnumSet.of(BlockingCall.ACCEPT, BlockingCall.ACCEPT4, BlockingCall.READ, BlockingCall.READV, BlockingCall.RECVFROM, BlockingCall.RECVMSG, BlockingCall.SENDMSG, BlockingCall.SENDTO, BlockingCall.WRITE, BlockingCall.WRITEV);
+      EnumSet.of(
+          BlockingCall.ACCEPT,
+          BlockingCall.ACCEPT4,
+          BlockingCall.READ,
+          BlockingCall.READV,
+          BlockingCall.RECVFROM,
+          BlockingCall.RECVMSG,
+          BlockingCall.SENDMSG,
+          BlockingCall.SENDTO,
+          BlockingCall.WRITE,
+          BlockingCall.WRITEV);
 
   private static final Set<TransferCall> PLAIN_TRANSFERS =
       EnumSet.of(
@@ -137,7 +147,9 @@ final class CallJudge {
    */
   private boolean hasLostDescriptor(TaskThread thread, Registers registers) {
     if (!registers.usesNativeConvention()
-        || BlockingCall.findCall(registers.getCallNumber()).filter(DESCRIPTOR_CALLS::contains).isEmpty()
+        || BlockingCall.findCall(registers.getCallNumber())
+            .filter(DESCRIPTOR_CALLS::contains)
+            .isEmpty()
         || thread.readStatus(table).getNumber("Threads") <= 1) {
       return false;
     }

@@ -41,7 +41,9 @@ final class OpenCompletions {
     this.interruptionListener = interruptionListener;
   }
 
-  /** Snapshots are too coarse for {@code dd} and {@code unzip}, which a stop alone may not disturb. */
+  /**
+   * Snapshots are too coarse for {@code dd} and {@code unzip}, which a stop alone may not disturb.
+   */
   void openCompletion(TaskThread thread, String callName, ProcessTable table) {
     OptionalLong requestCount = attachments.findRequestCount();
     if (completions.containsKey(thread)

@@ -57,7 +57,10 @@ public final class TaskTracer implements AutoCloseable {
    * @param usesSignals whether the freezer stops the process with a given PID with SIGSTOP
    */
   public TaskTracer(
-      Supplier<List<Integer>> pidSource, IntPredicate usesSignals, ProgramTraits traits, AttachmentCounter attachments) {
+      Supplier<List<Integer>> pidSource,
+      IntPredicate usesSignals,
+      ProgramTraits traits,
+      AttachmentCounter attachments) {
     completions = new OpenCompletions(pidSource, traits, attachments, this::recordInterruption);
     traceeSetFactory =
         () -> new TraceeSet(pidSource, usesSignals, traits, completions, this::recordInterruption);

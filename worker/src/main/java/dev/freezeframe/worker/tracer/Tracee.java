@@ -129,7 +129,9 @@ final class Tracee {
     if (signal != Signal.KILL.getNumber() && signal != Signal.PIPE.getNumber()) {
       unfinishedCallName.ifPresent(this::reportInterruption);
     }
-    context.completions().closeCompletion(thread, context.table(), () -> ptrace.reapThread(thread.pid(), threadId));
+    context
+        .completions()
+        .closeCompletion(thread, context.table(), () -> ptrace.reapThread(thread.pid(), threadId));
     state = new Released();
   }
 
@@ -252,7 +254,8 @@ final class Tracee {
     if (childSignalDeferred) {
       Signal.CHILD.sendToThread(thread.pid(), threadId);
     }
-    state = ptrace.tryDetach(threadId, trap.getDequeuedSignal()) ? new Released() : new Interrupting();
+    state =
+        ptrace.tryDetach(threadId, trap.getDequeuedSignal()) ? new Released() : new Interrupting();
   }
 
   private void trapAgain(int signal) {

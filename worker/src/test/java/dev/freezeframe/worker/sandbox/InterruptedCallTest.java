@@ -12,10 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -247,8 +247,14 @@ class InterruptedCallTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"read close", "read replace", "write close", "write replace"})
-  void callWhoseDescriptorAnotherThreadHasChangedDisturbs(String arguments, @TempDir Path directory) throws Exception {
-    TestTask task = fixture.launchTask("exec " + TestPrograms.compileProgram(directory, "replace_descriptor") + " " + arguments);
+  void callWhoseDescriptorAnotherThreadHasChangedDisturbs(String arguments, @TempDir Path directory)
+      throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            "exec "
+                + TestPrograms.compileProgram(directory, "replace_descriptor")
+                + " "
+                + arguments);
     waitForHeartbeatOrExit(task, 1);
 
     stopAndContinueReader(task);
@@ -261,9 +267,14 @@ class InterruptedCallTest {
   @Test
   @EnabledOnOs(architectures = "amd64")
   void failedCallOfA32BitProgramDisturbs(@TempDir Path directory) throws Exception {
-    Path waiter = TestPrograms.compileProgram(directory, "wait_in_32_bit_call", "-m32 -nostdlib -static -fno-pic");
+    Path waiter =
+        TestPrograms.compileProgram(
+            directory, "wait_in_32_bit_call", "-m32 -nostdlib -static -fno-pic");
     TestTask task = fixture.launchTask("exec " + waiter);
-    waitUntil(() -> task.listPids().stream().anyMatch(pid -> new ProcessTable().readText(pid, "syscall").startsWith("247 ")));
+    waitUntil(
+        () ->
+            task.listPids().stream()
+                .anyMatch(pid -> new ProcessTable().readText(pid, "syscall").startsWith("247 ")));
 
     stopAndContinueReader(task);
 
