@@ -28,7 +28,8 @@ record CTestCommand(String text, String pattern) {
    */
   private static final Pattern UNSUPPORTED_OPTION =
       Pattern.compile(
-          " (-I|-U|--tests-information|--union|--rerun-failed|--\\w+-from-file|--output-junit|--output-log|-O)");
+          " (-I|-U|--tests-information|--union|--rerun-failed|--\\w+-from-file|--output-junit|--output-log|-O"
+              + "|-T|--test-action|--dashboard|-D(?= ?\\w+( |$)))");
 
   static CTestCommand findCommand(BuildGraph graph, String pattern) {
     Optional<BuildEdge> edge = graph.findProducer("test");
@@ -66,7 +67,11 @@ record CTestCommand(String text, String pattern) {
 
   /** Lists the selected tests, without those that CTest adds for their fixtures. */
   String formatListing() {
-    return formatSelection() + " --show-only=json-v1 --fixture-exclude-any '.*'";
+    return formatListingWithFixtures() + " --fixture-exclude-any '.*'";
+  }
+
+  String formatListingWithFixtures() {
+    return formatSelection() + " --show-only=json-v1";
   }
 
   /** {@code numbers} is a shell word with "0,0,0,N..." for positions in that listing, or a file. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,10 +29,11 @@ import java.util.stream.Stream;
  * The tests of a build directory before the build, according to CTest and CMake.
  *
  * @param tests those that match the pattern
+ * @param testsWithFixtures those, and the tests that CTest adds for their fixtures
  * @param mayChange the build may add, change or remove tests, so {@code tests} only suggests
  *     targets
  */
-record CTestListing(List<CTestCase> tests, boolean mayChange) {
+record CTestListing(List<CTestCase> tests, List<CTestCase> testsWithFixtures, boolean mayChange) {
   /** A command of {@code CTEST_CUSTOM_PRE_TEST} or of a test file can print lines around it. */
   private static final Pattern JSON_DOCUMENT =
       Pattern.compile("\\{\n  \"backtraceGraph\".*?\n}", Pattern.DOTALL);
@@ -45,8 +47,26 @@ record CTestListing(List<CTestCase> tests, boolean mayChange) {
   static CTestListing listTests(BuildGraph graph, CTestCommand command)
       throws IOException, InterruptedException {
     Path buildDirectory = graph.getBuildDirectory();
+    Trace trace = traceTestFiles(buildDirectory, command.getConfiguration());
+    boolean mayChange = trace.mayChange() || buildsCTestFile(graph);
+    List<CTestCase> tests = runListing(buildDirectory, command.formatListing(), trace, mayChange);
+    if (tests.isEmpty() && !mayChange) {
+      throw new InvalidWorkflowException(
+          "no CTest test in " + buildDirectory + " matches \"" + command.pattern() + "\"");
+    }
+    return new CTestListing(
+        tests,
+        tests.stream().allMatch(test -> test.listValues("FIXTURES_REQUIRED").isEmpty())
+            ? tests
+            : runListing(buildDirectory, command.formatListingWithFixtures(), trace, mayChange),
+        mayChange);
+  }
+
+  private static List<CTestCase> runListing(
+      Path buildDirectory, String listCommand, Trace trace, boolean mayChange)
+      throws IOException, InterruptedException {
     Process ctest =
-        new ProcessBuilder("/bin/sh", "-c", command.formatListing())
+        new ProcessBuilder("/bin/sh", "-c", listCommand)
             .directory(buildDirectory.toFile())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
@@ -54,8 +74,6 @@ record CTestListing(List<CTestCase> tests, boolean mayChange) {
     Matcher listing =
         JSON_DOCUMENT.matcher(new String(ctest.getInputStream().readAllBytes(), UTF_8));
     int exitCode = ctest.waitFor();
-    Trace trace = traceTestFiles(buildDirectory, command.getConfiguration());
-    boolean mayChange = trace.mayChange() || buildsCTestFile(graph);
     // The build may replace the file or the program that has made CTest fail.
     if (exitCode != 0 && !mayChange) {
       throw new IOException("cannot list the tests: ctest exited with code " + exitCode);
@@ -71,17 +89,13 @@ record CTestListing(List<CTestCase> tests, boolean mayChange) {
         tests.add(new CTestCase(name, tests.size() + 1, readProperties(test), commands));
       }
     }
-    if (tests.isEmpty() && !mayChange) {
-      throw new InvalidWorkflowException(
-          "no CTest test in " + buildDirectory + " matches \"" + command.pattern() + "\"");
-    }
-    return new CTestListing(tests, mayChange);
+    return tests;
   }
 
-  /** Returns the executables that the tests run, directly or through a launcher. */
+  /** Returns the executables that the tests run, directly or through a launcher or a script. */
   List<String> listTargets(BuildGraph graph) {
     Set<String> targets = new LinkedHashSet<>();
-    for (CTestCase test : tests.stream().filter(CTestCase::isEnabled).toList()) {
+    for (CTestCase test : testsWithFixtures.stream().filter(CTestCase::isEnabled).toList()) {
       Matcher placeholder = PLACEHOLDER.matcher(test.name());
       if (mayChange
           && placeholder.matches()
@@ -95,7 +109,11 @@ record CTestListing(List<CTestCase> tests, boolean mayChange) {
                 command.stream()
                     .limit(1)
                     .map(word -> word.startsWith("/") ? word : workingDirectory + "/" + word),
-                command.stream().filter(word -> word.startsWith("/")))
+                command.stream()
+                    .map(
+                        word -> word.startsWith("/") ? word : word.substring(word.indexOf('=') + 1))
+                    .filter(word -> word.startsWith("/")))
+            .flatMap(path -> listSpellings(path).stream())
             .map(graph::unifyPath)
             .filter(path -> isLinked(path, graph))
             .forEach(targets::add);
@@ -114,6 +132,23 @@ record CTestListing(List<CTestCase> tests, boolean mayChange) {
 
   /** {@code mayChange} if a test file includes another one, or cannot be evaluated. */
   private record Trace(Map<String, List<List<String>>> commandsByName, boolean mayChange) {}
+
+  /**
+   * Returns {@code path} with the links in each of its prefixes resolved. CMake writes the path
+   * through which it has configured the build, and the graph knows the real build directory.
+   */
+  private static Set<String> listSpellings(String path) {
+    Set<String> spellings = new LinkedHashSet<>(List.of(path));
+    for (int end = path.indexOf('/', 1); end > 0; end = path.indexOf('/', end + 1)) {
+      try {
+        spellings.add(Path.of(path.substring(0, end)).toRealPath() + path.substring(end));
+      } catch (IOException | InvalidPathException _) {
+        // The build has yet to create this directory, or the argument is not a path.
+        break;
+      }
+    }
+    return spellings;
+  }
 
   private static boolean isLinked(String path, BuildGraph graph) {
     return graph

@@ -5,7 +5,6 @@ import dev.freezeframe.protocol.TaskPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -21,7 +20,9 @@ final class CTestTasks {
   private final TestPlan plan;
   private final CTestCommand command;
   private final Map<String, List<CTestCase>> pendingGroupsByTest = new HashMap<>();
-  private final Map<String, Integer> tasksByTest = new HashMap<>();
+
+  /** For a group of disabled tests, which has no task, the tasks that it would follow. */
+  private final Map<String, Set<Integer>> tasksByTest = new HashMap<>();
 
   private CTestTasks(TestPlan plan, CTestCommand command) {
     this.plan = plan;
@@ -30,8 +31,7 @@ final class CTestTasks {
 
   static void addTasks(TestPlan plan, CTestCommand command, List<CTestCase> tests) {
     CTestTasks tasks = new CTestTasks(plan, command);
-    for (List<CTestCase> group :
-        CTestGroups.groupTests(tests.stream().filter(CTestCase::isEnabled).toList())) {
+    for (List<CTestCase> group : CTestGroups.groupTests(tests)) {
       group.forEach(test -> tasks.pendingGroupsByTest.put(test.name(), group));
     }
     tests.forEach(test -> tasks.addGroupOf(test.name()));
@@ -48,23 +48,28 @@ final class CTestTasks {
     for (CTestCase test : group) {
       for (String earlierTest : test.listValues("DEPENDS")) {
         addGroupOf(earlierTest);
-        Optional.ofNullable(tasksByTest.get(earlierTest)).ifPresent(dependencies::add);
+        dependencies.addAll(tasksByTest.getOrDefault(earlierTest, Set.of()));
       }
     }
+    if (group.stream().noneMatch(CTestCase::isEnabled)) {
+      group.forEach(test -> tasksByTest.put(test.name(), dependencies));
+      return;
+    }
     TaskPlan.Builder task = createTask(group).addAllDependencies(dependencies);
-    if (group.stream().anyMatch(CTestTasks::isSerial)) {
+    if (group.stream().filter(CTestCase::isEnabled).anyMatch(CTestTasks::isSerial)) {
       plan.makeSerial(task);
     }
     int index = plan.addTask(task);
-    group.forEach(test -> tasksByTest.put(test.name(), index));
+    group.forEach(test -> tasksByTest.put(test.name(), Set.of(index)));
   }
 
   private TaskPlan.Builder createTask(List<CTestCase> group) {
+    List<CTestCase> enabledTests = group.stream().filter(CTestCase::isEnabled).toList();
     CTestCase first =
-        group.stream()
+        enabledTests.stream()
             .filter(test -> test.listManagedFixtures().isEmpty())
             .findFirst()
-            .orElse(group.getFirst());
+            .orElse(enabledTests.getFirst());
     String pattern =
         group.stream()
             .map(test -> "^" + test.name().replaceAll("[\\\\^$.|?*+()\\[\\]]", "\\\\$0") + "$")

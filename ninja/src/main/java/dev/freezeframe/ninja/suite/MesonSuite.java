@@ -1,6 +1,8 @@
 package dev.freezeframe.ninja.suite;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
@@ -16,10 +18,10 @@ import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -32,15 +34,19 @@ import java.util.stream.Stream;
 public final class MesonSuite implements TestSuite {
   private static final String LIST_FILE = "meson-info/intro-tests.json";
   private static final String PREREQUISITES_TARGET = "meson-test-prereq";
-  private static final Pattern NAME_SEPARATOR = Pattern.compile(" / |:");
 
   private final BuildGraph graph;
   private final BuildOptions options;
   private final String command;
+
+  /** From version 1.2 on, Meson also runs the named tests in its own order. */
   private final boolean expandsWildcards;
 
-  /** Whether all tests of a name may run beside others, in the order in which Meson starts them. */
-  private final Map<String, Boolean> parallelismByName = new LinkedHashMap<>();
+  /** In the order in which Meson starts them. */
+  private final List<TestGroup> groups;
+
+  /** The tests of one task. Without {@code names}, it runs all tests. */
+  private record TestGroup(String taskSuffix, List<String> names, boolean isParallel) {}
 
   public MesonSuite(BuildGraph graph, BuildOptions options)
       throws IOException, InterruptedException {
@@ -56,15 +62,24 @@ public final class MesonSuite implements TestSuite {
     JsonNode version = readInfo("meson-info/meson-info.json").path("meson_version");
     this.expandsWildcards =
         version.path("major").asInt() * 1000 + version.path("minor").asInt() >= 1002;
-    for (JsonNode test : listEnabledTests()) {
-      String name = test.path("name").asText();
-      if (pattern.matcher(name).find()) {
-        parallelismByName.merge(name, test.path("is_parallel").asBoolean(), Boolean::logicalAnd);
-      }
-    }
-    if (parallelismByName.isEmpty()) {
+    List<JsonNode> enabledTests = listEnabledTests();
+    List<JsonNode> tests =
+        enabledTests.stream().filter(test -> pattern.matcher(getName(test)).find()).toList();
+    if (tests.isEmpty()) {
       throw new InvalidWorkflowException(
           "no Meson test in %s matches \"%s\"".formatted(graph.getBuildDirectory(), pattern));
+    }
+    List<TestGroup> namedGroups = groupTests(tests);
+    Optional<TestGroup> interleaved =
+        namedGroups.stream().filter(group -> group.names().size() > 1).findFirst();
+    if (expandsWildcards || interleaved.isEmpty()) {
+      this.groups = namedGroups;
+    } else if (tests.size() == enabledTests.size()) {
+      this.groups = List.of(new TestGroup(" group/" + getName(tests.getFirst()), List.of(), false));
+    } else {
+      throw new InvalidWorkflowException(
+          "--test-regex needs Meson 1.2 to keep the order of the tests %s, whose names repeat around a serial test; use --test"
+              .formatted(interleaved.get().names()));
     }
   }
 
@@ -85,11 +100,11 @@ public final class MesonSuite implements TestSuite {
     // A test that is not parallel follows all earlier tests, and precedes all later ones.
     int barrier = plan.getTargetsTask();
     List<Integer> parallelTasks = new ArrayList<>();
-    for (Map.Entry<String, Boolean> test : parallelismByName.entrySet()) {
+    for (TestGroup group : groups) {
       TaskPlan.Builder task =
-          plan.createTask("/" + test.getKey(), formatCommand(test.getKey()))
+          plan.createTask(group.taskSuffix(), formatCommand(group.names()))
               .addDependencies(barrier);
-      if (test.getValue()) {
+      if (group.isParallel()) {
         parallelTasks.add(plan.addTask(task));
       } else {
         barrier = plan.addTask(task.addAllDependencies(parallelTasks));
@@ -99,10 +114,45 @@ public final class MesonSuite implements TestSuite {
     return plan.getPlan();
   }
 
-  /** The colon selects the tests of that name in every subproject. */
-  private String formatCommand(String name) {
-    String literal = expandsWildcards ? name.replaceAll("[\\[*?]", "[$0]") : name;
-    return command + " " + NinjaPaths.quoteForShell(":" + literal);
+  /**
+   * Meson selects tests by name, so a task has all tests of a name. If one of those from the first
+   * to the last is serial, it has all of them.
+   */
+  private static List<TestGroup> groupTests(List<JsonNode> tests) {
+    Map<String, Integer> lastIndexesByName = new HashMap<>();
+    for (int index = 0; index < tests.size(); index++) {
+      lastIndexesByName.put(getName(tests.get(index)), index);
+    }
+    List<TestGroup> groups = new ArrayList<>();
+    int start = 0;
+    int end = 0;
+    for (int index = 0; index < tests.size(); index++) {
+      end = Math.max(end, lastIndexesByName.getOrDefault(getName(tests.get(index)), index));
+      if (index == end) {
+        List<JsonNode> range = tests.subList(start, end + 1);
+        List<String> names = range.stream().map(MesonSuite::getName).distinct().toList();
+        if (range.stream().allMatch(test -> test.path("is_parallel").asBoolean())) {
+          names.forEach(name -> groups.add(new TestGroup("/" + name, List.of(name), true)));
+        } else {
+          String prefix = names.size() == 1 ? "/" : " group/";
+          groups.add(new TestGroup(prefix + names.getFirst(), names, false));
+        }
+        start = end + 1;
+      }
+    }
+    return groups;
+  }
+
+  private static String getName(JsonNode test) {
+    return test.path("name").asText();
+  }
+
+  /** The colon selects the tests of a name in every subproject. */
+  private String formatCommand(List<String> names) {
+    return names.stream()
+        .map(name -> expandsWildcards ? name.replaceAll("[\\[*?]", "[$0]") : name)
+        .map(literal -> " " + NinjaPaths.quoteForShell(":" + literal))
+        .collect(joining("", command, ""));
   }
 
   /** Leaves out the tests that Meson does not list, because the default setup excludes them. */
@@ -117,20 +167,31 @@ public final class MesonSuite implements TestSuite {
     if (meson.waitFor() != 0) {
       throw new IOException("cannot list the tests: meson exited with code " + meson.exitValue());
     }
-    // A line ends with the name, after a project or a suite in a form that depends on the version.
-    Set<String> suffixes = new HashSet<>();
-    for (String line : listing.lines().toList()) {
-      suffixes.add(line);
-      NAME_SEPARATOR
-          .matcher(line)
-          .results()
-          .forEach(found -> suffixes.add(line.substring(found.end())));
-    }
+    Set<String> lines = listing.lines().collect(toSet());
     List<JsonNode> tests = readInfo(LIST_FILE).valueStream().toList();
     List<JsonNode> listed =
-        tests.stream().filter(test -> suffixes.contains(test.path("name").asText())).toList();
+        tests.stream().filter(test -> formatListLines(test).anyMatch(lines::contains)).toList();
     // If a line is not understood, no test is known to be excluded.
     return listed.size() >= listing.lines().count() ? listed : tests;
+  }
+
+  /** Returns the line of {@code meson test --list} in the form of each version of Meson. */
+  private static Stream<String> formatListLines(JsonNode test) {
+    List<String[]> suites =
+        test.path("suite").valueStream().map(suite -> suite.asText().split(":", 2)).toList();
+    String project = suites.isEmpty() ? "" : suites.getFirst()[0];
+    String suiteNames =
+        suites.stream()
+            .filter(parts -> parts.length > 1)
+            .map(parts -> parts[1])
+            .collect(joining("+"));
+    String name = getName(test);
+    return suiteNames.isEmpty()
+        ? Stream.of(name, project + " / " + name, project + ":" + name)
+        : Stream.of(
+            name,
+            project + ":" + suiteNames + " / " + name,
+            suiteNames + " - " + project + ":" + name);
   }
 
   private JsonNode readInfo(String path) throws IOException {

@@ -4,7 +4,8 @@
 #   independent-numbers  on each line the argument of "ctest -I" for a name, a space and that name
 #   constrained          the name of the first test with an order, a lock or a fixture
 #   constrained-numbers  the argument of "ctest -I" for all such tests
-# A test is selected by its number, so its name is only a label. Disabled tests are omitted.
+# A test is selected by its number, so its name is only a label. A disabled test is only among
+# constrained-numbers, since others may be ordered through it.
 
 function parse_hexadecimal(text,    value, position) {
   for (position = 1; position <= length(text); position++)
@@ -61,13 +62,11 @@ END {
   printf "0,0,0" > (directory "/constrained-numbers")
   for (number = 1; number <= test_count; number++) {
     name = names[number]
-    if (number in is_disabled)
-      continue
     if (name in is_constrained) {
-      if (constrained_count++ == 0)
+      if (!(number in is_disabled) && constrained_count++ == 0)
         print name > (directory "/constrained")
       printf ",%d", number > (directory "/constrained-numbers")
-    } else {
+    } else if (!(number in is_disabled)) {
       if (!(name in numbers))
         independent_names[++independent_count] = name
       numbers[name] = numbers[name] "," number

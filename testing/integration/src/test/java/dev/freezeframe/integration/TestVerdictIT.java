@@ -13,10 +13,15 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code --test} reaches the verdict of {@code ninja && ninja test}. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
 class TestVerdictIT {
+  /** The tests are then listed after the build. */
+  private static final String INCLUDE_EMPTY_FILE =
+      "set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES ${CMAKE_SOURCE_DIR}/empty.cmake)\n";
+
   @RegisterExtension
   static final TestCluster cluster = new TestCluster("--workers", 2, "--slots", 2);
 
@@ -57,6 +62,57 @@ class TestVerdictIT {
     project.writeFile("tool.c", "int main(void) { return 1; }");
 
     assertThat(listFailedTests()).containsExactly("ctest/launched");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"setup", "script", "link"})
+  void executableOutsideTheTargetsIsBuiltAgain(String variant) throws IOException {
+    project.writeFile("run.cmake", "execute_process(COMMAND ${EXE} COMMAND_ERROR_IS_FATAL ANY)");
+    writeCmakeLists(
+        "add_executable(tool EXCLUDE_FROM_ALL tool.c)\n"
+            + switch (variant) {
+              case "setup" ->
+                  """
+                  add_test(NAME setup COMMAND tool)
+                  add_test(query true)
+                  set_tests_properties(setup PROPERTIES FIXTURES_SETUP database)
+                  set_tests_properties(query PROPERTIES FIXTURES_REQUIRED database)
+                  """;
+              case "script" ->
+                  "add_test(NAME query COMMAND cmake -DEXE=$<TARGET_FILE:tool> -P ../run.cmake)";
+              default -> "add_test(NAME query COMMAND tool)";
+            });
+    project.runScript(
+        variant.equals("link")
+            ? "mkdir -p build && ln -s build link && cmake -G Ninja -S . -B \"$PWD/link\""
+            : "cmake -G Ninja -S . -B build");
+    project.buildTargets("tool", "--test");
+    project.writeFile("tool.c", "int main(void) { return 1; }");
+
+    CommandResult result = project.runNinja("--test-regex", "query").expectExitCode(1);
+
+    assertThat(result.parseJson().path("failures").findValuesAsText("task"))
+        .containsExactly("ctest/query");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dependsThroughADisabledTestKeepsTheOrder(boolean isDiscovered) throws IOException {
+    project.writeFile("empty.cmake", "");
+    configureCmake(
+        "Ninja",
+        """
+        add_test(reader cat result)
+        add_test(disabled false)
+        add_test(writer touch result)
+        set_tests_properties(reader PROPERTIES DEPENDS disabled)
+        set_tests_properties(disabled PROPERTIES DEPENDS writer DISABLED ON)
+        """
+            + (isDiscovered ? INCLUDE_EMPTY_FILE : ""));
+
+    project.buildTargets("--test");
+
+    assertThat(project.resolveOutput("result")).exists();
   }
 
   @Test
@@ -151,6 +207,16 @@ class TestVerdictIT {
     assertThat(refusal.stdout() + refusal.stderr()).contains("does not support --output-junit");
   }
 
+  @ParameterizedTest
+  @CsvSource({"-T Test, -T", "-D ExperimentalTest, -D"})
+  void dashboardReportIsRefused(String arguments, String option) throws IOException {
+    configureCmake("Ninja", "set(CMAKE_CTEST_ARGUMENTS " + arguments + ")\nadd_test(a true)");
+
+    CommandResult refusal = project.runNinja("--test").expectExitCode(2);
+
+    assertThat(refusal.stdout() + refusal.stderr()).contains("does not support " + option);
+  }
+
   @Test
   void fixtureMayLeaveAProcessWithTheLogOfCtest() throws IOException {
     configureCmake("Ninja", "add_test(server sh -c \"sleep 600 </dev/null >/dev/null 2>&1 &\")");
@@ -170,6 +236,36 @@ class TestVerdictIT {
     project.writeFile("input", "broken");
 
     assertThat(listFailedTests()).containsExactly("meson test/verify");
+  }
+
+  @Test
+  void serialMesonTestsWithRepeatedNamesKeepTheirOrder() throws IOException {
+    configureMeson(
+        """
+        foreach suite : ['old', 'new']
+          foreach name : ['write', 'check']
+            test(name, find_program('sh'), args: ['-c', 'echo @0@-@1@ >>order'.format(name, suite)],
+                 suite: suite, is_parallel: false)
+          endforeach
+        endforeach
+        """);
+
+    project.buildTargets("--test");
+
+    assertThat(project.resolveOutput("order"))
+        .hasContent("write-old\ncheck-old\nwrite-new\ncheck-new");
+  }
+
+  @Test
+  void excludedMesonTestIsNotTakenForOneWhoseNameEndsAlike() throws IOException {
+    configureMeson(
+        """
+        test('io / parser', find_program('true'))
+        test('parser', find_program('false'), suite: 'slow')
+        add_test_setup('default', exclude_suites: ['slow'], is_default: true)
+        """);
+
+    assertThat(project.buildTargets("--test")).containsExactly("meson test/io / parser");
   }
 
   @Test
@@ -217,10 +313,14 @@ class TestVerdictIT {
   }
 
   private void configureCmake(String generator, String body) throws IOException {
+    writeCmakeLists(body);
+    project.runScript("cmake -G '" + generator + "' -S . -B build");
+  }
+
+  private void writeCmakeLists(String body) throws IOException {
     project.writeFile(
         "CMakeLists.txt",
         "cmake_minimum_required(VERSION 3.17)\nproject(example C)\nenable_testing()\n" + body);
-    project.runScript("cmake -G '" + generator + "' -S . -B build");
   }
 
   private void configureMeson(String body) throws IOException {
