@@ -153,7 +153,8 @@ class DisturbanceTest {
     String python = "printf 'd%s' ate >helper; python3 -c 'import os, subprocess; ";
     String sleep = "; subprocess.run([\"sleep\", \"600\"])'";
     String helperReason = ".* python3 .* from a program that its script starts";
-    addCase(python + "os.popen(\"sh helper\").read()" + sleep, helperReason);
+    // Without the close its child can remain a zombie, which never looks blocked.
+    addCase(python + "os.popen(\"sh helper\").close()" + sleep, helperReason);
     addCase(python + "subprocess.check_output([\"sh\", \"helper\"])" + sleep, helperReason);
     addCase(python + "subprocess.run([\"sh\"] + [\"helper\"])" + sleep, helperReason);
     addCase(python + "from subprocess import run" + sleep, helperReason);
