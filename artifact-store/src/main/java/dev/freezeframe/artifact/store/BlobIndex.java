@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.freezeframe.protocol.Digest;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -28,6 +29,10 @@ final class BlobIndex {
 
   synchronized Optional<StoredBlob> findBlob(Digest digest) {
     return Optional.ofNullable(blobs.get(digest));
+  }
+
+  synchronized List<StoredBlob> listBlobs() {
+    return List.copyOf(blobs.values());
   }
 
   synchronized void addBlob(Digest digest, StoredBlob blob) {

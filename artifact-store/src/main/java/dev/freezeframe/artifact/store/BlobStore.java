@@ -42,6 +42,7 @@ public final class BlobStore implements BlobSource {
   private final BlobIndex index = new BlobIndex();
   private final StoreSpace space;
   private final BlobSyncer syncer;
+  private final SmallBlobMover smallBlobMover;
 
   /** Serialize changes to one blob without blocking {@link #index}. Taken before its lock. */
   private final List<Object> blobLocks = Stream.generate(Object::new).limit(256).toList();
@@ -68,6 +69,7 @@ public final class BlobStore implements BlobSource {
     this.fileAdvisor = fileAdvisor;
     this.smallBlobs = new ExtentFile(layout.getExtentFile(), fileAdvisor);
     this.space = new StoreSpace(this, index, layout.root(), quotaBytes);
+    this.smallBlobMover = new SmallBlobMover(index, smallBlobs, layout.getPinLog(), space);
     this.syncer = new BlobSyncer(this, layout.getBlobDirectory());
     layout
         .scanBlobs()
@@ -299,7 +301,8 @@ public final class BlobStore implements BlobSource {
     space.evictBlobs(content.size());
     synchronized (getBlobLock(digest)) {
       if (!containsBlob(digest)) {
-        index.addBlob(digest, smallBlobs.writeBlob(content, digest));
+        index.addBlob(
+            digest, new FileRange(digest, smallBlobs.writeContent(content), smallBlobMover));
       }
     }
   }
@@ -325,19 +328,6 @@ public final class BlobStore implements BlobSource {
     }
   }
 
-  /** Adds a small blob that is read from the pin log, and so takes no further space. */
-  void addLoggedBlob(Digest digest, long logOffset) {
-    index.addBlob(digest, new FileRange(layout.getPinLog(), logOffset, digest, () -> {}));
-  }
-
-  /** Moves a blob of {@link #addLoggedBlob} to the extent file, so the log can be replaced. */
-  void detachFromLog(Digest digest, ByteString content) throws IOException {
-    if (index.findBlob(digest).orElse(null) instanceof FileRange range
-        && range.isInFile(layout.getPinLog())) {
-      replaceBlob(digest, range, () -> smallBlobs.writeBlob(content, digest));
-    }
-  }
-
   /** Returns whether a large blob is stored, and records that an earlier start has synced it. */
   boolean markSynced(Digest digest) {
     Optional<StoredBlob> blob = index.findBlob(digest);
@@ -359,6 +349,10 @@ public final class BlobStore implements BlobSource {
 
   StoreLayout getLayout() {
     return layout;
+  }
+
+  SmallBlobMover getSmallBlobMover() {
+    return smallBlobMover;
   }
 
   BlobSyncer getSyncer() {

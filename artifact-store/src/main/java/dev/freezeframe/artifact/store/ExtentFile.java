@@ -1,7 +1,6 @@
 package dev.freezeframe.artifact.store;
 
 import com.google.protobuf.ByteString;
-import dev.freezeframe.protocol.Digest;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -32,14 +31,15 @@ final class ExtentFile {
     this.fileAdvisor = fileAdvisor;
   }
 
-  StoredBlob writeBlob(ByteString content, Digest digest) throws IOException {
-    long offset = allocateExtent(getExtentBytes(content.size()));
+  FileRange.Location writeContent(ByteString content) throws IOException {
+    int sizeBytes = content.size();
+    long offset = allocateExtent(getExtentBytes(sizeBytes));
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       content.writeTo(Channels.newOutputStream(channel.position(offset)));
-      return new FileRange(file, offset, digest, () -> freeContent(offset, digest.getSizeBytes()));
+      return new FileRange.Location(file, offset, () -> freeContent(offset, sizeBytes));
     } catch (IOException e) {
-      freeContent(offset, content.size());
+      freeContent(offset, sizeBytes);
       throw e;
     }
   }
@@ -61,7 +61,7 @@ final class ExtentFile {
     return endOffset - extentBytes;
   }
 
-  private static long getExtentBytes(long sizeBytes) {
+  static long getExtentBytes(long sizeBytes) {
     return Math.ceilDiv(sizeBytes, BLOCK_BYTES) * BLOCK_BYTES;
   }
 }

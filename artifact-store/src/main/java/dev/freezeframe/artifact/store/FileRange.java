@@ -14,20 +14,50 @@ import java.nio.file.Path;
 
 /** A small blob inside a larger file. Every read is verified, because the range may be reused. */
 final class FileRange implements StoredBlob {
-  private final Path file;
-  private final long offset;
-  private final Digest digest;
-  private final Closeable deallocation;
+  /** Closing {@code deallocation} frees the range. */
+  record Location(Path file, long offset, Closeable deallocation) {}
 
-  FileRange(Path file, long offset, Digest digest, Closeable deallocation) {
-    this.file = file;
-    this.offset = offset;
+  private final Digest digest;
+
+  /** Held while the location changes, and while it is outdated by a replacement of its file. */
+  private final Object moveLock;
+
+  private volatile Location location;
+  private boolean isDeleted;
+
+  FileRange(Digest digest, Location location, Object moveLock) {
     this.digest = digest;
-    this.deallocation = deallocation;
+    this.location = location;
+    this.moveLock = moveLock;
+  }
+
+  Digest getDigest() {
+    return digest;
   }
 
   boolean isInFile(Path other) {
-    return file.equals(other);
+    return location.file().equals(other);
+  }
+
+  boolean isIntactAt(Location other) {
+    try {
+      readAndVerify(other);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Directs reads to {@code target}, which has the same content, and frees the previous range. */
+  void moveTo(Location target) throws IOException {
+    Location unused = target;
+    synchronized (moveLock) {
+      if (!isDeleted) {
+        unused = location;
+        location = target;
+      }
+    }
+    unused.deallocation().close();
   }
 
   @Override
@@ -42,11 +72,27 @@ final class FileRange implements StoredBlob {
 
   @Override
   public Closeable beginDeletion() {
-    return deallocation;
+    return () -> {
+      synchronized (moveLock) {
+        isDeleted = true;
+      }
+      location.deallocation().close();
+    };
   }
 
   ByteString readAndVerify() throws IOException {
-    ByteString content = readContent();
+    try {
+      return readAndVerify(location);
+    } catch (CorruptBlobException _) {
+      // The read may have overlapped a move.
+      synchronized (moveLock) {
+        return readAndVerify(location);
+      }
+    }
+  }
+
+  private ByteString readAndVerify(Location source) throws IOException {
+    ByteString content = readContent(source.file(), source.offset());
     if (!Digests.computeDigest(content).equals(digest)) {
       throw new CorruptBlobException(digest);
     }
@@ -54,7 +100,7 @@ final class FileRange implements StoredBlob {
   }
 
   /** Returns other or fewer bytes if the content has been freed or damaged. */
-  private ByteString readContent() throws IOException {
+  private ByteString readContent(Path file, long offset) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       byte[] content = new byte[Math.toIntExact(digest.getSizeBytes())];
       int byteCount =

@@ -51,6 +51,16 @@ final class PinLog implements Closeable {
     void produceRecords(RecordConsumer consumer) throws IOException;
   }
 
+  /** Makes the new file the log. */
+  interface Rename {
+    void renameFile() throws IOException;
+  }
+
+  /** Runs a {@link Rename}, and updates the offsets that it outdates. */
+  interface RenameHandler {
+    void handleRename(Rename rename) throws IOException;
+  }
+
   /** No count of failures has this value. */
   private static final long NOT_REWRITTEN = -1;
 
@@ -186,14 +196,16 @@ final class PinLog implements Closeable {
   }
 
   /** Atomically and durably replaces the whole log. */
-  void rewriteLog(RecordProducer records, TemporaryFile replacement) throws IOException {
+  void rewriteLog(RecordProducer records, TemporaryFile replacement, RenameHandler handler)
+      throws IOException {
     try (RandomAccessFile output = new RandomAccessFile(replacement.path().toFile(), "rw")) {
       records.produceRecords(record -> writeRecord(output, record));
     }
     LocalFiles.syncFile(replacement.path());
     synchronized (fileLock) {
       failureCountAtRewrite = NOT_REWRITTEN;
-      Files.move(replacement.path(), path, StandardCopyOption.ATOMIC_MOVE);
+      handler.handleRename(
+          () -> Files.move(replacement.path(), path, StandardCopyOption.ATOMIC_MOVE));
       RandomAccessFile previous = file;
       file = new RandomAccessFile(path.toFile(), "rw");
       fileKey = readFileKey(path);

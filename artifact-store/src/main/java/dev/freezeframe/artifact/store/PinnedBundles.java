@@ -95,7 +95,7 @@ public final class PinnedBundles implements Closeable {
    */
   public PinnedBundles(BlobStore store, Incarnation incarnation, Runnable damageListener)
       throws IOException {
-    this(store, incarnation, damageListener, Runtime.getRuntime().maxMemory() / 3 * 2);
+    this(store, incarnation, damageListener, getMemoryCapacityBytes());
   }
 
   PinnedBundles(
@@ -119,7 +119,7 @@ public final class PinnedBundles implements Closeable {
     for (PinnedBlob blob : pinnedBlobs.values()) {
       Long logOffset = logOffsets.get(blob.digest);
       if (logOffset != null) {
-        store.addLoggedBlob(blob.digest, logOffset + PinLog.getContentOffset(blob.digest));
+        store.getSmallBlobMover().addLoggedBlob(blob.digest, logOffset);
         blob.logOffset = OptionalLong.of(logOffset);
       } else {
         blob.discarded = !store.markSynced(blob.digest);
@@ -134,6 +134,11 @@ public final class PinnedBundles implements Closeable {
             damageListener.run();
           }
         });
+  }
+
+  /** Returns the heap that the index of the pinned blobs may take. */
+  public static long getMemoryCapacityBytes() {
+    return Runtime.getRuntime().maxMemory() / 3 * 2;
   }
 
   /**
@@ -304,6 +309,9 @@ public final class PinnedBundles implements Closeable {
       } finally {
         damageListener.run();
       }
+    } else if (!log.needsRewrite()) {
+      // A compaction may have lacked space, and a full worker gets no pin that would repeat it.
+      compactLogIfDue();
     }
   }
 
@@ -340,7 +348,11 @@ public final class PinnedBundles implements Closeable {
   }
 
   private long getBytesPerPin(Digest pinned) {
-    return pinned.getSizeBytes() / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
+    // A small blob has a record and an extent, whose space a rewrite of the log can take.
+    long sizeBytes = pinned.getSizeBytes();
+    long occupiedBytes =
+        isSmall(pinned) ? sizeBytes + ExtentFile.getExtentBytes(sizeBytes) : sizeBytes;
+    return occupiedBytes / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
   }
 
   private long getMemoryBytesPerPin(Digest pinned) {
@@ -510,15 +522,50 @@ public final class PinnedBundles implements Closeable {
     }
   }
 
+  /** Throws only if the log is unusable. One that is merely too large fails no pin. */
   private synchronized void compactLogIfDue() throws IOException {
     log.checkFile();
-    if (!log.needsRewrite() && log.getSizeBytes() < MIN_COMPACTION_BYTES + 2 * liveLogBytes) {
-      return;
+    if (log.needsRewrite()) {
+      compactLog();
+    } else if (log.getSizeBytes() - liveLogBytes >= MIN_COMPACTION_BYTES + liveLogBytes / 2) {
+      try {
+        compactLog();
+      } catch (IOException e) {
+        if (log.needsRewrite()) {
+          throw e;
+        }
+        LOGGER.atDebug().setCause(e).log("cannot compact the pin log");
+      }
     }
+  }
+
+  private void compactLog() throws IOException {
+    SmallBlobMover mover = store.getSmallBlobMover();
+    StoreSpace space = store.getSpace();
+    space.evictBlobs(liveLogBytes);
+    if (!space.keepsHeadroom(liveLogBytes)) {
+      Map<Digest, Long> currentOffsets = new HashMap<>();
+      for (PinnedBlob blob : pinnedBlobs.values()) {
+        blob.logOffset.ifPresent(offset -> currentOffsets.put(blob.digest, offset));
+      }
+      mover.releaseExtents(currentOffsets, liveLogBytes);
+    }
+    space.ensureSpace(liveLogBytes);
     Map<Digest, Long> logOffsets = new HashMap<>();
     try (TemporaryFile replacement = store.createTemporaryFile()) {
-      log.rewriteLog(records -> produceLiveRecords(records, logOffsets), replacement);
+      log.rewriteLog(
+          records -> produceLiveRecords(records, logOffsets),
+          replacement,
+          rename -> {
+            mover.replaceLog(rename, logOffsets);
+            updateLogOffsets(logOffsets);
+          });
     }
+    unsyncedBundles.clear();
+    mover.restoreExtents();
+  }
+
+  private void updateLogOffsets(Map<Digest, Long> logOffsets) {
     for (PinnedBlob blob : pinnedBlobs.values()) {
       Long logOffset = logOffsets.get(blob.digest);
       if (logOffset == null && blob.logOffset.isPresent()) {
@@ -526,7 +573,6 @@ public final class PinnedBundles implements Closeable {
       }
       blob.logOffset = logOffset == null ? OptionalLong.empty() : OptionalLong.of(logOffset);
     }
-    unsyncedBundles.clear();
   }
 
   private void produceLiveRecords(PinLog.RecordConsumer records, Map<Digest, Long> logOffsets)
@@ -535,8 +581,18 @@ public final class PinnedBundles implements Closeable {
       Optional<ByteString> content =
           blob.logOffset.isPresent() ? findContent(blob) : Optional.empty();
       if (content.isPresent()) {
-        store.detachFromLog(blob.digest, content.get());
         logOffsets.put(blob.digest, records.acceptRecord(createBlobRecord(content.get())));
+      }
+    }
+    // A blob that was reserved when its last pin was removed may still be read from the log.
+    for (Digest digest : store.getSmallBlobMover().listLoggedBlobs()) {
+      if (!logOffsets.containsKey(digest)) {
+        try {
+          store.evictBlob(digest);
+          logOffsets.put(digest, records.acceptRecord(createBlobRecord(store.readContent(digest))));
+        } catch (MissingBlobException _) {
+          // It has been evicted.
+        }
       }
     }
     for (Map.Entry<String, Pin> pin : pins.entrySet()) {

@@ -116,10 +116,14 @@ public final class StoreSpace {
   private boolean needsEviction(long sizeBytes) {
     return index.getTotalBytes() + sizeBytes > quotaBytes
         || index.getEvictableCount() > MAX_CACHED_BLOB_COUNT
-        || getUnclaimedBytes() - sizeBytes < headroomBytes;
+        || !keepsHeadroom(sizeBytes);
   }
 
-  private long getUnclaimedBytes() {
+  boolean keepsHeadroom(long sizeBytes) {
+    return getUnclaimedBytes() - sizeBytes >= headroomBytes;
+  }
+
+  long getUnclaimedBytes() {
     return getFreeBytes() - unallocatedBytes.get();
   }
 }

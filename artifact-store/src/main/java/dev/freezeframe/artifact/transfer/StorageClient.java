@@ -29,6 +29,7 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.SavedLogRange;
 import dev.freezeframe.protocol.SharedPinReceipt;
 import dev.freezeframe.protocol.SharedPinRequest;
+import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -177,6 +178,13 @@ public final class StorageClient {
     DigestList request = DigestList.newBuilder().addAllDigests(digests).build();
     return call(worker, StorageMethods.FIND_MISSING, request, DigestList.parser(), DISK_TIMEOUT)
         .getDigestsList();
+  }
+
+  /** Returns whether {@code worker} would keep half its headroom after {@code sizeBytes}. */
+  public boolean hasSpace(WorkerAddress worker, long sizeBytes) throws RpcException {
+    monitor.pingPeer(worker);
+    StorageStatus status = monitor.getStatus(worker);
+    return status.getAvailableBytes() - sizeBytes >= status.getHeadroomBytes() / 2;
   }
 
   public BundleUpload startUpload(WorkerAddress worker) throws RpcException {

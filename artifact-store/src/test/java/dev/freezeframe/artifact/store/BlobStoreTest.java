@@ -308,6 +308,25 @@ class BlobStoreTest {
     assertThat(listBundleIds()).containsExactly("live");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 32 << 10})
+  void smallBlobsTakeLittleMoreSpaceThanTheInventoryReports(int sizeBytes) throws IOException {
+    pins.close();
+    store = BlobStore.open(directory, Long.MAX_VALUE / 2);
+    pins = new PinnedBundles(store, Incarnation.getDefaultInstance(), () -> {});
+    for (int index = 0; index < 50; index++) {
+      pinBlob("bundle" + index, sizeBytes);
+    }
+
+    long reportedBytes =
+        pins.getInventory().getPinsList().stream().mapToLong(PinStatus::getSizeBytes).sum();
+
+    assertThat(
+            Files.size(store.getLayout().getPinLog())
+                + Files.size(store.getLayout().getExtentFile()))
+        .isBetween(reportedBytes * 19 / 20, reportedBytes * 21 / 20);
+  }
+
   @Test
   void pinsNoBlobWhoseIndexWouldExceedItsPartOfTheHeap() throws IOException {
     pins.close();

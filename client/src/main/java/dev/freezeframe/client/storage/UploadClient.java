@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Saves source files on two machines, sending only the blobs that those lack. */
@@ -74,8 +75,12 @@ public final class UploadClient {
     int directoryHash = sourceDirectory.toAbsolutePath().normalize().toString().hashCode();
     for (int retryCount = 0; ; retryCount++) {
       try {
-        // A retry uses another key, because a chosen worker may have a full disk.
-        return uploadBundle(sources, digestList, directoryHash + "." + retryCount, edgeCount);
+        // A chosen worker may be unable to store blobs. The first retry uses a second fixed key,
+        // whose
+        // workers keep the sources for later submissions, and the others use random ones.
+        String suffix =
+            retryCount < 2 ? Integer.toString(retryCount) : UUID.randomUUID().toString();
+        return uploadBundle(sources, digestList, directoryHash + "." + suffix, edgeCount);
       } catch (ClientException e) {
         if (retryCount == MAX_RETRIES || !e.getError().hasCode(ErrorCode.WORKER_UNAVAILABLE)) {
           throw e;

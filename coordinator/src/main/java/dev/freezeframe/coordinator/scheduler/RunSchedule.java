@@ -414,7 +414,8 @@ final class RunSchedule {
         activities.takeSnapshot(),
         Collections.unmodifiableMap(blockingReasons),
         deferral.getDeferredTasks(),
-        unreachablePeers);
+        unreachablePeers,
+        workers.listWorkersLowOnDiskSpace());
   }
 
   private SchedulingView.BlockingReason findBlockingReason(Requirements requirements) {

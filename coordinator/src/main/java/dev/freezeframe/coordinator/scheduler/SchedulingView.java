@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -19,9 +20,10 @@ public record SchedulingView(
     List<ActivityReport.Activity> activities,
     Map<Requirements, BlockingReason> blockingReasons,
     IntPredicate isDeferred,
-    Map<WorkerId, List<WorkerId>> unreachablePeers) {
+    Map<WorkerId, List<WorkerId>> unreachablePeers,
+    Set<WorkerId> workersLowOnDiskSpace) {
   public static final SchedulingView EMPTY =
-      new SchedulingView(List.of(), Map.of(), _ -> false, Map.of());
+      new SchedulingView(List.of(), Map.of(), _ -> false, Map.of(), Set.of());
 
   /** Why a ready task has no worker. */
   public enum BlockingReason {

@@ -177,6 +177,13 @@ final class WorkerPool {
     return updateAvoidance(load);
   }
 
+  Set<WorkerId> listWorkersLowOnDiskSpace() {
+    return loads.entrySet().stream()
+        .filter(entry -> entry.getValue().isLowOnDiskSpace)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
   /** Returns whether that is a change. See {@link PartitionResolver}. */
   boolean setPartitionedWorkers(Set<WorkerId> workers) {
     Set<WorkerId> previous = partitionedWorkers;

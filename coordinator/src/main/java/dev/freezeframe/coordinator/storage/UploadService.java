@@ -63,6 +63,9 @@ final class UploadService implements SourceUploads {
 
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(100);
 
+  /** Bounds the time of a plan in a large cluster whose disks are all nearly full. */
+  private static final int MAX_DEFERRED_WORKERS = 32;
+
   private record RecentUpload(SavedBundle saved, long pinnedNanos) {}
 
   private final CoordinatorService coordinator;
@@ -77,12 +80,25 @@ final class UploadService implements SourceUploads {
     this.layerPrefetcher = layerPrefetcher;
   }
 
-  /** Chooses the workers for {@code placementKey} and asks them which blobs they lack. */
+  /**
+   * Chooses the workers for {@code placementKey} and asks them which blobs they lack. One that is
+   * low on disk space is chosen only after others have been asked.
+   */
   UploadPlan planUpload(String placementKey, List<Digest> digests) throws InterruptedException {
+    Set<WorkerAddress> deferredWorkers = ConcurrentHashMap.newKeySet();
     Map<WorkerAddress, List<Digest>> missing =
         callTwoMachines(
             RendezvousOrder.createComparator(placementKey),
-            worker -> client.findMissing(worker, digests));
+            worker -> {
+              List<Digest> blobs = client.findMissing(worker, digests);
+              long sizeBytes = blobs.stream().mapToLong(Digest::getSizeBytes).sum();
+              if (deferredWorkers.size() < MAX_DEFERRED_WORKERS
+                  && !client.hasSpace(worker, sizeBytes)
+                  && deferredWorkers.add(worker)) {
+                throw new IOException("too little disk space for " + sizeBytes + " bytes");
+              }
+              return blobs;
+            });
     return UploadPlan.newBuilder()
         .addAllWorkers(missing.keySet().stream().map(WorkerAddress::getWorker).toList())
         .addAllMissing(missing.values().stream().flatMap(List::stream).distinct().toList())

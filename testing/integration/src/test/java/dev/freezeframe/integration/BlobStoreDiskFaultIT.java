@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.files.Digests;
@@ -16,10 +17,16 @@ import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinStatus;
 import java.io.IOException;
 import java.io.SyncFailedException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +45,31 @@ class BlobStoreDiskFaultIT {
   private FaultyDisk disk;
   private BlobStore store;
   private PinnedBundles pins;
+
+  /** Frees ranges as the worker's advisor does. */
+  private static final class HolePuncher implements FileAdvisor {
+    @Override
+    public void applyAdvice(Path file, long lengthBytes, Advice advice) {}
+
+    @Override
+    public boolean tryDeallocate(Path file, long offsetBytes, long lengthBytes) {
+      try {
+        return new ProcessBuilder(
+                    "fallocate",
+                    "--punch-hole",
+                    "--offset=" + offsetBytes,
+                    "--length=" + lengthBytes,
+                    file.toString())
+                .start()
+                .onExit()
+                .join()
+                .exitValue()
+            == 0;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
 
   @BeforeEach
   void mountDisk() throws IOException {
@@ -140,6 +172,124 @@ class BlobStoreDiskFaultIT {
     }
   }
 
+  /** The records, their extents and a second log would not fit together. */
+  @Test
+  void pinsAfterARestartWithSmallBlobsOnMoreThanAThirdOfTheDisk() throws IOException {
+    List<Digest> live = pinSmallBlobs("live", 950);
+    pins.close();
+    openStore();
+
+    pinContent("later", createContent(SMALL_BYTES));
+
+    assertReadable(live);
+    reopenWithoutCache();
+    assertReadable(live);
+    assertThat(pins.getInventory().getPinsList()).hasSize(2).noneMatch(PinStatus::getDamaged);
+  }
+
+  @Test
+  void aCompactionThatDoesNotFitFailsNoPin() throws IOException {
+    List<Digest> live = pinSmallBlobs("live", 200);
+    pinSmallBlobs("garbage", 400);
+    pins.close();
+    store = BlobStore.open(getStoreDirectory(), Long.MAX_VALUE / 2, FileAdvisor.NONE);
+    pins = new PinnedBundles(store, Incarnation.getDefaultInstance(), () -> {});
+    leaveFreeSpace(2 << 20);
+    long logBytes = Files.size(getLog());
+    unpinBundle("garbage");
+
+    pinContent("later", createContent(SMALL_BYTES));
+
+    assertThat(Files.size(getLog())).isGreaterThan(logBytes);
+    assertReadable(live);
+  }
+
+  @Test
+  void aCompactionTakesTheSpaceOfTheExtentsAndFailsNoRead() throws Exception {
+    List<Digest> garbage = pinSmallBlobs("garbage", 300);
+    List<Digest> live = pinSmallBlobs("live", 400);
+    leaveFreeSpace(2 << 20);
+    long logBytes = Files.size(getLog());
+    var isCompacted = new AtomicBoolean();
+
+    try (Reservation reservation = store.createReservation();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      garbage.forEach(reservation::addBlob);
+      Future<?> reader =
+          executor.submit(
+              () -> {
+                while (!isCompacted.get()) {
+                  assertReadable(live);
+                }
+                return true;
+              });
+      try {
+        unpinBundle("garbage");
+        // The file system frees the blocks of the extents with its next commit.
+        LocalFiles.syncFile(getStoreDirectory().resolve("tmp/small-blobs"));
+        pinContent("later", createContent(SMALL_BYTES));
+      } finally {
+        isCompacted.set(true);
+      }
+      reader.get();
+    }
+
+    assertThat(Files.size(getLog())).isLessThan(logBytes * 2 / 3);
+    reopenWithoutCache();
+    assertReadable(live);
+  }
+
+  @Test
+  void aRewriteKeepsAReservedBlobWhoseLastPinIsRemoved() throws IOException {
+    List<Digest> garbage = pinSmallBlobs("garbage", 100);
+    pins.close();
+    Files.delete(getStoreDirectory().resolve("tmp/small-blobs"));
+    disk.fillFreeSpace();
+    openStore();
+    disk.restoreFreeSpace();
+
+    try (Reservation reservation = store.createReservation()) {
+      reservation.addBlob(garbage.getLast());
+      unpinBundle("garbage");
+
+      assertThat(Files.size(getLog())).isLessThan(2 * SMALL_BYTES);
+      assertReadable(List.of(garbage.getLast()));
+    }
+  }
+
+  private List<Digest> pinSmallBlobs(String bundleId, int blobCount) throws IOException {
+    List<Digest> digests = new ArrayList<>();
+    try (Reservation reservation = store.createReservation()) {
+      while (digests.size() < blobCount) {
+        digests.add(store.addContent(createContent(SMALL_BYTES), reservation));
+      }
+      pins.pinBundle(Bundle.newBuilder().setId(bundleId).addAllBlobs(digests).build());
+    }
+    return digests;
+  }
+
+  private void unpinBundle(String bundleId) throws IOException {
+    pins.unpinBundles(pins.checkPins(List.of(bundleId)));
+  }
+
+  private void assertReadable(List<Digest> digests) throws IOException {
+    for (Digest digest : digests) {
+      assertThat(store.verifyBlob(digest)).isTrue();
+    }
+  }
+
+  private void leaveFreeSpace(int freeBytes) throws IOException {
+    Path placeholder =
+        Files.write(disk.getMountPoint().resolve("placeholder"), new byte[freeBytes]);
+    disk.fillFreeSpace();
+    Files.delete(placeholder);
+    LocalFiles.syncFile(disk.getMountPoint());
+  }
+
+  private Path getLog() {
+    return getStoreDirectory().resolve("pins.log");
+  }
+
   private void failToPin(String bundleId, ByteString content) throws IOException {
     disk.failWriteback();
     assertThatThrownBy(() -> pinContent(bundleId, content)).isInstanceOf(SyncFailedException.class);
@@ -161,7 +311,7 @@ class BlobStoreDiskFaultIT {
   }
 
   private void openStore() throws IOException {
-    store = BlobStore.open(getStoreDirectory(), Long.MAX_VALUE / 2);
+    store = BlobStore.open(getStoreDirectory(), Long.MAX_VALUE / 2, new HolePuncher());
     pins = new PinnedBundles(store, Incarnation.getDefaultInstance(), () -> {});
   }
 

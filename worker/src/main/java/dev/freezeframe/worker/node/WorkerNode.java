@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.node;
 
+import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Release;
 import dev.freezeframe.protocol.Topology;
@@ -66,12 +67,14 @@ public final class WorkerNode implements AutoCloseable {
     links = new ControlLinks(transport, controlThread, coordinators);
     // First, because it waits until the processes of the previous incarnation are gone.
     launcher = LinuxSandboxLauncher.create(createLauncherOptions(directory, config));
+    StartupReserve.releaseSpace(dataDirectory);
     storage = new WorkerStorage(transport, config, incarnation, dataDirectory);
     channels = ChannelService.start(transport, dataDirectory.resolve("channels"), storage, storage);
     execution = ExecutionService.start(storage, launcher, channels, dataDirectory);
     // Only now, because the files of the previous incarnation may have filled the disk.
     storage.getStore().getSpace().evictBlobs(0);
     launcher.probeOverlays();
+    StartupReserve.reserveSpace(dataDirectory);
     storage.registerMethods(
         transport.getRpcServer(), () -> execution.getAttemptCount() >= Math.max(1, config.slots()));
     new MetricsService(execution, storage.getStore(), config.diskQuotaBytes())
@@ -167,6 +170,7 @@ public final class WorkerNode implements AutoCloseable {
         .setVersion(Release.VERSION)
         .setFileSystemId(identity.fileSystemId())
         .setCapacityBytes(directory.getDataDirectory().toFile().getTotalSpace())
+        .setPinMemoryCapacityBytes(PinnedBundles.getMemoryCapacityBytes())
         .setInstallationId(identity.installationId())
         .setLacksOverlays(!launcher.getCapabilities().overlays())
         .build();

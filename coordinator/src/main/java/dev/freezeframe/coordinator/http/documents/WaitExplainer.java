@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.math.BigDecimal;
@@ -23,8 +24,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Says what an unfinished task is waiting on. */
 final class WaitExplainer {
@@ -37,19 +40,26 @@ final class WaitExplainer {
   private final Map<Integer, BreakpointHit> hitsByTask = new HashMap<>();
   private final Map<Integer, Integer> failedAncestorsByTask = new HashMap<>();
   private final long availableMachineCount;
+  private final Set<MachineId> machinesWithSpace;
 
   WaitExplainer(RunReport report, ClusterView cluster) {
     this.run = report.run();
     this.scheduling = report.scheduling();
     this.cluster = cluster;
-    this.availableMachineCount =
+    List<WorkerAddress> availableWorkers =
         cluster.workers().values().stream()
             .map(worker -> worker.getRegistration().getAddress())
             .filter(address -> cluster.reachableWorkers().contains(WorkerId.of(address)))
+            .filter(address -> !cluster.drainedMachines().contains(MachineId.of(address)))
+            .toList();
+    this.availableMachineCount = availableWorkers.stream().map(MachineId::of).distinct().count();
+    this.machinesWithSpace =
+        availableWorkers.stream()
+            .filter(
+                address ->
+                    !report.scheduling().workersLowOnDiskSpace().contains(WorkerId.of(address)))
             .map(MachineId::of)
-            .filter(machine -> !cluster.drainedMachines().contains(machine))
-            .distinct()
-            .count();
+            .collect(Collectors.toSet());
     run.header().getHitsList().forEach(hit -> hitsByTask.put(hit.getAttempt().getTask(), hit));
     report.tasksWithDiagnostics().stream()
         .filter(task -> getPhase(task) == TaskState.Phase.FAILED)
@@ -195,9 +205,22 @@ final class WaitExplainer {
                   (run.tasks().get(task).getCurrent().getUncommittedInputsCount() > 0
                           ? "its inputs and outputs"
                           : "its outputs")
-                      + " being saved on two machines");
+                      + " being saved on two machines"
+                      + describeSpaceShortage(incarnation));
       case EXECUTING, POLLING, UNRECOGNIZED -> Optional.empty();
     };
+  }
+
+  private String describeSpaceShortage(Incarnation producer) {
+    WorkerState worker =
+        cluster.workers().getOrDefault(WorkerId.of(producer), WorkerState.getDefaultInstance());
+    MachineId machine = MachineId.of(worker.getRegistration().getAddress());
+    if (machinesWithSpace.stream().allMatch(machine::equals)) {
+      return "; every other machine is low on disk space";
+    }
+    return scheduling.workersLowOnDiskSpace().contains(WorkerId.of(producer))
+        ? "; " + producer.getWorker() + " is low on disk space"
+        : "";
   }
 
   private String describeMissingInputs(int task) {

@@ -219,8 +219,11 @@ final class BundleRepairer {
 
   private CompletableFuture<Boolean> executeAction(BundleReference bundle, RepairAction action) {
     return switch (action) {
-      case RepairAction.UpdateHolders update ->
-          context.tryCommit(bundle.createHoldersRecord(update.added(), update.removed()));
+      case RepairAction.UpdateHolders update -> {
+        // The pin of a removed holder may be newer than its audit, and a later repair reuses it.
+        update.removed().stream().map(WorkerId::of).forEach(auditor::requestAudit);
+        yield context.tryCommit(bundle.createHoldersRecord(update.added(), update.removed()));
+      }
       case RepairAction.Replicate(WorkerAddress target, List<WorkerAddress> sources) ->
           context.limitWait(replicateBundle(bundle, target, sources), false);
     };
@@ -237,6 +240,7 @@ final class BundleRepairer {
             context.ports().replicateBundle(target, bundle.saved().getBundle(), sources))
         .thenCompose(
             reply -> {
+              transfers.recordResult(WorkerId.of(target), reply.isPresent());
               if (reply.isPresent()) {
                 return recordReceipt(bundle, reply.get());
               }

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinStatus;
 import dev.freezeframe.protocol.RunHeader;
@@ -11,6 +12,7 @@ import dev.freezeframe.protocol.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -102,28 +104,49 @@ final class DiskUsage {
         findOldestAuditNanos(cluster));
   }
 
-  /** Counts each file system once, whether or not its workers are reachable. */
+  /**
+   * Returns what two copies on different machines can use, whether or not the workers are
+   * reachable. That is at most twice the capacity outside any one machine.
+   */
   private long computeCapacityBytes(ClusterView cluster) {
-    if (resource == Resource.MEMORY) {
-      return cluster.workers().values().stream().mapToLong(this::getCapacityBytes).sum();
-    }
-    Map<String, Long> bytesByFileSystem = new HashMap<>();
+    Map<String, Long> bytesByDevice = new HashMap<>();
+    Map<String, Set<MachineId>> machinesByDevice = new HashMap<>();
     for (WorkerState worker : cluster.workers().values()) {
-      bytesByFileSystem.merge(
-          worker.getRegistration().getFileSystemId(), getCapacityBytes(worker), Math::max);
+      WorkerDescriptor registration = worker.getRegistration();
+      String device =
+          resource == Resource.MEMORY
+              ? registration.getIncarnation().getWorker()
+              : registration.getFileSystemId();
+      bytesByDevice.merge(device, getCapacityBytes(worker), Math::max);
+      machinesByDevice
+          .computeIfAbsent(device, _ -> new HashSet<>())
+          .add(MachineId.of(registration.getAddress()));
     }
-    return bytesByFileSystem.values().stream().mapToLong(Long::longValue).sum();
+    Map<MachineId, Long> exclusiveBytesByMachine = new HashMap<>();
+    machinesByDevice.forEach(
+        (device, machines) -> {
+          if (machines.size() == 1) {
+            exclusiveBytesByMachine.merge(
+                machines.iterator().next(), bytesByDevice.getOrDefault(device, 0L), Long::sum);
+          }
+        });
+    long totalBytes = bytesByDevice.values().stream().mapToLong(Long::longValue).sum();
+    long otherBytes = totalBytes - exclusiveBytesByMachine.values().stream().reduce(0L, Math::max);
+    // A single machine saves nothing, and an unknown capacity may be the largest.
+    return otherBytes == 0 || bytesByDevice.containsValue(0L)
+        ? totalBytes
+        : Math.min(totalBytes, CHARGED_COPY_COUNT * otherBytes);
   }
 
   /** Prefers the audit, since a file system can be enlarged while its worker runs. 0 is unknown. */
   private long getCapacityBytes(WorkerState worker) {
     WorkerDescriptor registration = worker.getRegistration();
     WorkerUsage usage = workers.get(WorkerId.of(registration.getIncarnation()));
-    if (resource == Resource.MEMORY) {
-      return usage == null ? 0 : usage.capacityBytes();
+    if (usage != null && usage.incarnation().equals(registration.getIncarnation())) {
+      return usage.capacityBytes();
     }
-    return usage != null && usage.incarnation().equals(registration.getIncarnation())
-        ? usage.capacityBytes()
+    return resource == Resource.MEMORY
+        ? registration.getPinMemoryCapacityBytes()
         : registration.getCapacityBytes();
   }
 

@@ -146,7 +146,19 @@ public final class RepairPlanner {
   private Comparator<WorkerAddress> createTargetOrder(SavedBundle saved) {
     return Comparator.<WorkerAddress, Boolean>comparing(
             target -> transfers.isSlow(WorkerId.of(target)))
+        .thenComparing(target -> !hasReusableCopy(WorkerId.of(target), saved))
         .thenComparing(RendezvousOrder.createComparator(saved.getBundle().getId() + "/" + round));
+  }
+
+  /**
+   * A replaced copy stays pinned while its run exists, so each repair that ignored it would add
+   * another. The target verifies the copy before its receipt.
+   */
+  private boolean hasReusableCopy(WorkerId target, SavedBundle saved) {
+    PinAudit audit = audits.get(target);
+    return audit != null
+        && audit.intactBundles().contains(saved.getBundle().getId())
+        && !transfers.hasFailed(target);
   }
 
   /** Returns the holders of intact copies on machines that are not drained. */

@@ -10,8 +10,10 @@ import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -30,6 +32,8 @@ final class RepairTransfers {
   private final Map<String, List<Transfer>> transfersByBundle = new HashMap<>();
   private final Map<WorkerId, List<Transfer>> transfersByTarget = new HashMap<>();
 
+  private final Set<WorkerId> failedTargets = new HashSet<>();
+
   RepairTransfers(LongSupplier clockNanos) {
     this.clockNanos = clockNanos;
   }
@@ -44,6 +48,19 @@ final class RepairTransfers {
   void removeTransfer(Transfer transfer) {
     removeTransfer(transfersByBundle, transfer.bundleId(), transfer);
     removeTransfer(transfersByTarget, transfer.target(), transfer);
+  }
+
+  void recordResult(WorkerId target, boolean hasSucceeded) {
+    if (hasSucceeded) {
+      failedTargets.remove(target);
+    } else {
+      failedTargets.add(target);
+    }
+  }
+
+  /** Returns whether the replication to {@code target} that ended last has failed. */
+  boolean hasFailed(WorkerId target) {
+    return failedTargets.contains(target);
   }
 
   /** Returns whether a replication of {@code bundle} to {@code target} may start now. */

@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PinStatus;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class DiskUsageTest {
   private static final long CAPACITY_BYTES = 1000;
+  private static final long MEMORY_CAPACITY_BYTES = 100;
 
   private final DiskUsage usage = new DiskUsage(DiskUsage.Resource.DISKS);
   private final Map<WorkerId, WorkerState> workers = new HashMap<>();
@@ -66,10 +68,41 @@ class DiskUsageTest {
   @Test
   void countsTheDiskOfAWorkerThatThisLeaderHasNeverReached() {
     addAuditedWorker("worker-1", "disk-1", 0);
-    registerWorker("worker-2", "disk-2", 9000);
+    registerWorker("worker-2", "disk-2", 4500);
+    registerWorker("worker-3", "disk-3", 4500);
 
     assertThat(createBudget().targetBytes()).isEqualTo(4000);
     assertThat(createBudget().measurementNanos()).isPresent();
+  }
+
+  @Test
+  void countsTheMemoryOfAWorkerThatThisLeaderHasNeverReached() {
+    var memory = new DiskUsage(DiskUsage.Resource.MEMORY);
+    Incarnation audited = registerWorker("worker-1", "disk-1", CAPACITY_BYTES);
+    reachableWorkers.add(WorkerId.of(audited));
+    memory.recordInventory(
+        PinInventory.newBuilder()
+            .setIncarnation(audited)
+            .setMemoryCapacityBytes(MEMORY_CAPACITY_BYTES)
+            .build(),
+        0);
+    registerWorker("worker-2", "disk-2", CAPACITY_BYTES);
+
+    RetentionBudget budget =
+        memory.createBudget(new ClusterView(workers, reachableWorkers, Set.of(), List.of()));
+
+    assertThat(budget.targetBytes()).isEqualTo(80);
+    assertThat(budget.measurementNanos()).isPresent();
+  }
+
+  @Test
+  void countsNoMoreOfOneMachineThanTheOthersCanReplicate() {
+    addAuditedWorker("worker-1", "disk-1", 0);
+    registerWorker("worker-2", "disk-2", 5 * CAPACITY_BYTES);
+    assertThat(createBudget().targetBytes()).isEqualTo(800);
+
+    registerWorker("worker-3", "disk-2", 5 * CAPACITY_BYTES);
+    assertThat(createBudget().targetBytes()).as("two machines share disk-2").isEqualTo(2400);
   }
 
   @Test
@@ -102,6 +135,8 @@ class DiskUsageTest {
             .setRegistration(
                 WorkerDescriptor.newBuilder()
                     .setIncarnation(incarnation)
+                    .setAddress(WorkerAddress.newBuilder().setWorker(worker).setMachine(worker))
+                    .setPinMemoryCapacityBytes(MEMORY_CAPACITY_BYTES)
                     .setFileSystemId(fileSystemId)
                     .setCapacityBytes(capacityBytes))
             .build());

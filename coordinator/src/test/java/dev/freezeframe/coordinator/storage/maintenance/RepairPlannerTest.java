@@ -21,6 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairPlannerTest {
   private static final Incarnation FIRST = createIncarnation(new WorkerId("a"), 1);
@@ -130,6 +132,35 @@ class RepairPlannerTest {
     clockNanos.addAndGet(MaintenanceContext.MAX_STEP_WAIT.toNanos());
 
     assertThat(planTarget()).isNotEqualTo(stalled);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c", "d", "e"})
+  void reusesACopyThatAnEarlierRepairHasReplaced(String worker) {
+    registerWorker(createIncarnation(new WorkerId("d"), 1));
+    registerWorker(createIncarnation(new WorkerId("e"), 1));
+    drainedMachines.add(new MachineId("a"));
+    addAuditedCopy(worker);
+
+    assertThat(planTarget()).isEqualTo(worker);
+  }
+
+  @Test
+  void aReplacedCopyOnAFailingTargetBlocksNoRepair() {
+    registerWorker(createIncarnation(new WorkerId("d"), 1));
+    drainedMachines.add(new MachineId("a"));
+    String defaultTarget = planTarget();
+    String failingTarget = defaultTarget.equals("c") ? "d" : "c";
+    addAuditedCopy(failingTarget);
+
+    transfers.recordResult(new WorkerId(failingTarget), false);
+
+    assertThat(planTarget()).isEqualTo(defaultTarget);
+  }
+
+  private void addAuditedCopy(String worker) {
+    var id = new WorkerId(worker);
+    audits.put(id, new PinAudit(createIncarnation(id, 1), Set.of("bundle"), Set.of()));
   }
 
   private String planTarget() {

@@ -1,0 +1,12 @@
+# After a restart, a worker with 30% free space saved nothing
+
+- **Found by:** A model tester.
+- **Symptom:** Small files took 70% of a disk. After a restart of its worker, a run with an output of 2 bytes stayed in `save`, and the worker
+  refilled its disk every second.
+- **Cause:** The first pin after a start needs a rewrite of the pin log, which wrote the extents and a second log beside the first. By reading, the
+  rewrite also dropped a blob that was read from the log and had lost its last pin while a reader had reserved it.
+- **Fix:** The rewrite checks its space first, and the blobs are read from the old log and then from the new one. The extents follow as far as the
+  headroom permits. A start therefore needs no more space than the worker had before it.
+- **Test:** `BlobStoreDiskFaultIT#pinsAfterARestartWithSmallBlobsOnMoreThanAThirdOfTheDisk`, `#aRewriteKeepsAReservedBlobWhoseLastPinIsRemoved`. The
+  tester's script can no longer be set up: retention now sees the real size, and refuses its submissions before 70%.
+- **Cost:** A blob without an extent has one local copy, so a corrupt record is repaired from the other machine.

@@ -1,0 +1,101 @@
+package dev.freezeframe.integration;
+
+import static dev.freezeframe.fixture.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.client.ApiCall;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import dev.freezeframe.protocol.DigestList;
+import dev.freezeframe.protocol.UploadPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rest of a cluster works while the ext4 disk of one worker is full. */
+class FullWorkerIT {
+  private static final String FULL_WORKER = "worker-1";
+
+  @TempDir Path backingDirectory;
+
+  @Test
+  void uploadsAvoidTheFullWorker() throws IOException {
+    try (TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 3).start();
+        FaultyDisk disk = mountDisk(cluster)) {
+      disk.fillFreeSpace();
+      byte[] digests =
+          DigestList.newBuilder()
+              .addDigests(Digests.computeDigest(ByteString.copyFromUtf8("source")))
+              .build()
+              .toByteArray();
+
+      for (int key = 0; key < 20; key++) {
+        ApiCall call =
+            ApiCall.post("/v1/uploads/plan")
+                .withQuery("key", key)
+                .withBody(MediaTypes.PROTOBUF, digests);
+        assertThat(
+                UploadPlan.parseFrom(cluster.getClient().getConnection().send(call))
+                    .getWorkersList())
+            .containsExactlyInAnyOrder("worker-2", "worker-3");
+      }
+    }
+  }
+
+  @Test
+  void aSaveThatWaitsForSpaceNamesTheCause() throws IOException {
+    try (TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2).start();
+        FaultyDisk disk = mountDisk(cluster)) {
+      disk.fillFreeSpace();
+
+      TestRun run = submitLinkTask(cluster);
+
+      waitUntil(
+          "the status names the shortage",
+          () ->
+              run.getTask("link")
+                  .path("waiting_detail")
+                  .asText()
+                  .contains("every other machine is low on disk space"));
+      disk.restoreFreeSpace();
+      run.waitUntilSucceeded();
+    }
+  }
+
+  @Test
+  void theFullWorkerStartsAndServesItsCopies() throws IOException {
+    try (TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2).start();
+        FaultyDisk disk = mountDisk(cluster)) {
+      TestRun run = submitLinkTask(cluster);
+      run.waitUntilSucceeded();
+
+      for (int startCount = 0; startCount < 2; startCount++) {
+        cluster.killNode(FULL_WORKER);
+        disk.fillFreeSpace();
+        cluster.start();
+      }
+
+      cluster.killNode("worker-2");
+      assertThat(run.readArtifact("app").lines()).hasSize(100_000);
+    }
+  }
+
+  private static TestRun submitLinkTask(TestCluster cluster) {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("link", "seq 100000 > app").outputs("app");
+    return workflow.submit();
+  }
+
+  private FaultyDisk mountDisk(TestCluster cluster) throws IOException {
+    cluster.terminateNode(FULL_WORKER);
+    var disk =
+        new FaultyDisk(backingDirectory, cluster.getDirectory().resolve(FULL_WORKER + "/data"));
+    cluster.start();
+    return disk;
+  }
+}
