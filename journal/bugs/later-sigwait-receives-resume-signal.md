@@ -6,6 +6,7 @@
 - **Fix:** A signal stop disturbs a process that blocks SIGCONT, or that blocks a pending SIGCHLD. Shells, compilers and utilities are
   exempt, as are the brief masks of the C library, of `system`, and of Python around `vfork`.
 - **Test:** `CompletedCallIT#signalWaitThatStartsAfterTheResumeReceivesNoContinueSignal`, `BlockedSignalTest`
-- **Cost:** A program that blocks these signals and never waits for them runs again too.
+- **Cost:** A program that blocks these signals and never waits for them runs again too. So can one that blocks them around `fork`: of 12
+  attempts with 8 stops each that only started programs, that disturbed 4 with git, 2 with Perl, and none with Python or awk.
 - **Rejected:** The tracer could dequeue the signal. But SIGSTOP discards a pending SIGCONT, so the program would then miss one that the
   task had sent before the pause.
