@@ -3,6 +3,7 @@ package dev.freezeframe.worker.linux;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,13 +56,23 @@ public record OpenFile(Path path, Object fileKey, boolean writable) {
     return files;
   }
 
-  /** Returns the files that {@code pid} can modify through memory, without a descriptor. */
+  /**
+   * Returns the files that {@code pid} can modify through memory, without a descriptor. Returns
+   * nothing for a process that forbids inspection.
+   */
   public static List<Path> listWritableMappings(int pid) {
-    return WRITABLE_MAPPING
-        .matcher(new ProcessTable().readText(pid, "maps"))
-        .results()
-        .map(mapping -> Path.of(mapping.group(1)))
-        .toList();
+    try {
+      return WRITABLE_MAPPING
+          .matcher(new ProcessTable().readText(pid, "maps"))
+          .results()
+          .map(mapping -> Path.of(mapping.group(1)))
+          .toList();
+    } catch (UncheckedIOException e) {
+      if (ErrnoException.isCauseOf(e, ErrnoException::isRefusal)) {
+        return List.of();
+      }
+      throw e;
+    }
   }
 
   /** Returns the {@link #path} of each socket that waits for connections. */

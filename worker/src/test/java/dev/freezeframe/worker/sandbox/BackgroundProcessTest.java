@@ -185,6 +185,24 @@ class BackgroundProcessTest {
     }
   }
 
+  /** The procfs files of a process that is not dumpable, such as ssh-agent, belong to root. */
+  @Test
+  void endsAlthoughAnAgentForbidsInspection() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.SUBREAPER_SIGNAL)) {
+      TestTask task =
+          fixture.launchTask(
+              """
+              python3 -c 'import ctypes, socket
+              server = socket.create_server(("127.0.0.1", 0))
+              ctypes.CDLL(None).prctl(15, b"key-agent")
+              ctypes.CDLL(None).prctl(4, 0)
+              server.accept()' >/dev/null 2>&1 &
+              """);
+
+      assertThat(task.waitForOutput()).contains("ending the background processes");
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void keepsLogWhenStreamsAreReopened(LauncherKind kind) throws Exception {
