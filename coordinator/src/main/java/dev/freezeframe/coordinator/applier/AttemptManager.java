@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.AttemptFinished;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FailurePolicy;
@@ -80,6 +81,11 @@ public final class AttemptManager {
 
   private String getMachine(WorkerId worker) {
     return cluster.getRegistration(worker).getAddress().getMachine();
+  }
+
+  public void applyWaitExpired(Run run, AttemptId attempt) {
+    run.checkCurrent(attempt, TaskState.Phase.ASSIGNED);
+    run.updateAttempt(attempt.getTask(), state -> state.setHasExpiredWait(true));
   }
 
   public void applyFinished(Run run, AttemptFinished finished, long timeMs) {

@@ -152,6 +152,7 @@ public final class StateMachine {
       case MANIFEST_WAIT_EXPIRED_EPOCH ->
           runs.applyManifestWaitExpired(
               getRun(record), new Epoch(record.getManifestWaitExpiredEpoch()), timeMs);
+      case WAIT_EXPIRED -> attempts.applyWaitExpired(getRun(record), record.getWaitExpired());
       case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
       case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());
       default -> throw new IllegalStateException("record of unknown kind: " + record);

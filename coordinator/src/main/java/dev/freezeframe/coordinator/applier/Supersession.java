@@ -1,9 +1,7 @@
 package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
-import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
-import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptState;
@@ -15,8 +13,6 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.UnreapedAttempt;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -47,7 +43,13 @@ public final class Supersession {
     boolean undoesVisibleAttempt =
         plan.listAffectedTasks()
             .anyMatch(task -> run.getTask(task).getPhase() != TaskState.Phase.PENDING);
-    int[] rerunTasks = plan.listAffectedTasks().toArray();
+    // The timeouts of such a receiver need not allow for two executions of another task.
+    plan.findWaitingReceivers().stream()
+        .forEach(
+            task ->
+                run.updateAttempt(
+                    task,
+                    attempt -> attempt.setUpstreamRerunCount(attempt.getUpstreamRerunCount() + 1)));
     plan.suspended.stream()
         .forEach(
             task ->
@@ -62,7 +64,6 @@ public final class Supersession {
     plan.superseded.stream()
         .forEach(task -> replaceAttempt(run, task, plan.getCause(task), cluster));
     plan.stale.stream().forEach(task -> markStale(run, task));
-    countUpstreamRerun(run, rerunTasks, cluster);
     if (undoesVisibleAttempt) {
       RunHeader header = run.getHeader();
       run.setHeader(
@@ -74,25 +75,6 @@ public final class Supersession {
                       .filter(hit -> !plan.superseded.get(hit.getAttempt().getTask()))
                       .toList()));
     }
-  }
-
-  /** The timeouts of a receiver that goes on need not allow for two executions of another task. */
-  private static void countUpstreamRerun(Run run, int[] rerunTasks, ClusterState cluster) {
-    TaskGraph graph = run.getGraph();
-    if (!graph.hasChannels() || cluster.isRecordBeforeVersion3()) {
-      return;
-    }
-    BitSet waiting = new BitSet();
-    Reachability.addReachableTasks(
-        Arrays.stream(rerunTasks), run::listUnfinishedSuccessors, waiting);
-    waiting.stream()
-        .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
-        .filter(task -> graph.getSenders(task).length > 0)
-        .forEach(
-            task ->
-                run.updateAttempt(
-                    task,
-                    attempt -> attempt.setUpstreamRerunCount(attempt.getUpstreamRerunCount() + 1)));
   }
 
   /** Outdates the readers that a concurrent restart has computed from the previous graph. */

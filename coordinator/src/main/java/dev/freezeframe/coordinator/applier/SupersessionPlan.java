@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.PlanRevision;
+import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
@@ -74,6 +75,10 @@ public final class SupersessionPlan {
         new SupersessionPlan(run, cluster.isRecordBeforeVersion3(), Exemption.NONE, false);
     roots.forEach(root -> plan.causesByRoot.put(root, cause));
     roots.forEach(root -> plan.addTask(root, false));
+    // A verdict only continues a supersession that has already undone those receivers.
+    if (cause != AttemptState.SupersessionCause.INPUTS_CHANGED) {
+      plan.addPollingReceivers();
+    }
     return plan;
   }
 
@@ -122,7 +127,31 @@ public final class SupersessionPlan {
     if (RunStates.isFinished(run.getHeader()) && !isBeforeVersion3) {
       plan.addReceiversOfStoppedSenders();
     }
+    plan.addPollingReceivers();
     return plan;
+  }
+
+  /** A receiver that adds up its expired waits would give up on a task that has to start again. */
+  private void addPollingReceivers() {
+    findWaitingReceivers().stream()
+        .filter(task -> run.getTask(task).getCurrent().getHasExpiredWait())
+        .forEach(task -> addTask(task, false));
+  }
+
+  /** Returns the live receivers that go on, and may wait for a task that this plan undoes. */
+  BitSet findWaitingReceivers() {
+    BitSet receivers = new BitSet();
+    TaskGraph graph = run.getGraph();
+    if (graph.hasChannels() && !isBeforeVersion3) {
+      BitSet waiting = new BitSet();
+      Reachability.addReachableTasks(listAffectedTasks(), run::listUnfinishedSuccessors, waiting);
+      waiting.andNot(superseded);
+      waiting.stream()
+          .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
+          .filter(task -> graph.getSenders(task).length > 0)
+          .forEach(receivers::set);
+    }
+    return receivers;
   }
 
   /**

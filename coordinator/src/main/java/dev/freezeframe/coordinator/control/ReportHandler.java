@@ -60,6 +60,11 @@ final class ReportHandler implements SessionListener {
       findRun(session, outputs.getAttempt(), Assignment.Disposition.EXECUTE)
           .ifPresent(run -> scheduler.onLocalOutputs(run, outputs));
     }
+    for (AttemptId attempt : report.getExpiredWaitsList()) {
+      findRun(session, attempt, Assignment.Disposition.EXECUTE)
+          .filter(run -> !run.getTask(attempt.getTask()).getCurrent().getHasExpiredWait())
+          .ifPresent(run -> proposals.propose(createRecord(run).setWaitExpired(attempt)));
+    }
     for (BreakpointHit hit : report.getHitsList()) {
       findRun(session, hit.getAttempt(), Assignment.Disposition.EXECUTE)
           .ifPresent(run -> proposals.propose(createRecord(run).setBreakpointHit(hit)));

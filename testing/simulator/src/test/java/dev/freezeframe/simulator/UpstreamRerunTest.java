@@ -6,7 +6,6 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskState;
@@ -64,7 +63,6 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  @KnownIssue("upstream-rerun-expires-polling-receiver")
   void receiverOfAPendingSenderCanAddUpShortWaits() {
     scenario.addTask(computeFor(10));
     scenario.addTask(CONNECT, sendTo(2)).addDependencies(0).addReceivers(2);

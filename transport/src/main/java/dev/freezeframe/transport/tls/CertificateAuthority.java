@@ -33,8 +33,8 @@ import org.bouncycastle.util.IPAddress;
 
 /** Signs node certificates. It is the only user of BouncyCastle, and workers never load it. */
 public final class CertificateAuthority {
-  /** Certificates are backdated so that a node whose clock jumps back still accepts them. */
-  private static final Duration BACKDATING = Duration.ofDays(365);
+  /** A node whose clock has jumped back, or has been reset, still accepts the certificates. */
+  private static final Instant VALIDITY_START = Instant.EPOCH;
 
   private static final Duration VALIDITY = Duration.ofDays(20 * 365);
 
@@ -133,7 +133,7 @@ public final class CertificateAuthority {
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, new SecureRandom()),
-            Date.from(now.minus(BACKDATING)),
+            Date.from(VALIDITY_START),
             Date.from(now.plus(VALIDITY)),
             subject,
             publicKey)

@@ -98,6 +98,7 @@ public final class Attempt {
   private Duration timeoutStart = Duration.ZERO;
 
   private boolean commandStarted;
+  private boolean hasExpiredWait;
   private boolean launchedByStep;
   private boolean keepsDisturbed = true;
   private volatile boolean held;
@@ -196,6 +197,7 @@ public final class Attempt {
     reportReaped();
     if (isLive()) {
       reportActivity();
+      reportExpiredWait();
       breakpoints.reportHit();
       reportStepEnd();
       reportedResultEpoch = Optional.empty();
@@ -519,6 +521,12 @@ public final class Attempt {
         .addActivities(ActivityReport.newBuilder().setAttempt(id).setActivity(activity));
   }
 
+  private void reportExpiredWait() {
+    if (hasExpiredWait) {
+      context.getProgressReport().addExpiredWaits(id);
+    }
+  }
+
   private void reportReaped() {
     if (stage == Stage.REAPED && assignment.getDisposition() == Assignment.Disposition.REAP) {
       context.getNextReport().addReaped(id);
@@ -681,6 +689,15 @@ public final class Attempt {
     public boolean tryBeginSend() {
       hasSent = true;
       return !ports.execution().tryDiscardDisturbed();
+    }
+
+    @Override
+    public void onWaitExpired() {
+      postEvent(
+          () -> {
+            hasExpiredWait = true;
+            reportExpiredWait();
+          });
     }
 
     @Override

@@ -102,6 +102,9 @@ public interface TaskEndpoint {
     /** Reports that a receive has nothing to deliver during the step of {@code epoch}. */
     void onStepBlocked(Epoch epoch);
 
+    /** Reports the first receive that has waited and timed out. */
+    default void onWaitExpired() {}
+
     /** Reports a change in whether a call waits for the closed gate, or for a frozen sender. */
     default void onCallHeld(boolean held) {}
 

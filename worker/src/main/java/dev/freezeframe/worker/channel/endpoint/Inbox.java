@@ -169,9 +169,11 @@ final class Inbox {
     return false;
   }
 
-  /** The task has learned that no sender has sent anything for a while. */
-  void recordExpiredWait() {
+  /** Records that the task has seen its senders stay silent, and returns whether that is new. */
+  boolean recordExpiredWait() {
+    boolean isFirst = !hasExpiredWait;
     hasExpiredWait = true;
+    return isFirst;
   }
 
   List<Integer> getConsumedSenders() {
