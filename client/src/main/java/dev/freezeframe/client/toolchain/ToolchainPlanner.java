@@ -76,10 +76,12 @@ public final class ToolchainPlanner {
     CompletableFuture<Toolchain> client =
         CompletableFuture.supplyAsync(() -> localTools.describeFiles(names));
     List<ToolchainSurvey.Group> groups = surveyWorkers(connection, names).getGroupsList();
-    if (groups.isEmpty()) {
-      return;
-    }
-    ToolchainChoice choice = new ToolchainChoice(groups, client.join(), names);
+    // Without any requirement, the workers that come later could mix their versions.
+    List<ToolchainSurvey.Group> candidates =
+        groups.isEmpty()
+            ? List.of(ToolchainSurvey.Group.newBuilder().setToolchain(client.join()).build())
+            : groups;
+    ToolchainChoice choice = new ToolchainChoice(candidates, client.join(), names);
     Map<List<String>, Long> idsByPrograms = new HashMap<>();
     for (int task = 0; task < programsByTask.size(); task++) {
       long id =

@@ -8,7 +8,9 @@ import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -102,6 +104,35 @@ class ToolchainIT {
     cluster.getCli().run("drain", "machine-1", "--undo").expectSuccess();
 
     project.runNinja("--attach", run.id()).expectSuccess();
+    assertThat(readOutputs()).containsExactly("old\n");
+  }
+
+  @Test
+  void repeatedCommandFindsItsRunAlthoughTheWorkersHaveChanged() throws IOException {
+    Object[] options = {"--detach", "--paused", "--idempotency-key", "nightly"};
+    String run = project.runNinja(options).expectSuccess().parseJson().path("run").asText();
+    restartWorker("worker-1", "new");
+    selectVersion("old");
+
+    assertThat(project.runNinja(options).expectSuccess().parseJson().path("run").asText())
+        .isEqualTo(run);
+  }
+
+  @Test
+  void buildThatNoWorkerCanTakeYetRequiresTheVersionOfTheClient() throws IOException {
+    var submission = project.runNinja("--detach", "--paused", "--label", "late=yes");
+    var run = new TestRun(cluster, submission.expectSuccess().parseJson().path("run").asText());
+    for (String worker : List.of("worker-1", "worker-2")) {
+      Files.writeString(
+          cluster.getDirectory().resolve(worker).resolve("node.properties"),
+          "label.late=yes\n",
+          StandardOpenOption.APPEND);
+    }
+    restartWorker("worker-1", "old");
+    restartWorker("worker-2", "new");
+
+    project.resumeAndAttach(run);
+
     assertThat(readOutputs()).containsExactly("old\n");
   }
 

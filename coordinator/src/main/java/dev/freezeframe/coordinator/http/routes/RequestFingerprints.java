@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,17 +16,21 @@ import java.security.MessageDigest;
 final class RequestFingerprints {
   private RequestFingerprints() {}
 
-  /** The plan names its sources by digest, so the ID of their upload is left out. */
+  /**
+   * The plan names its sources by digest, so the ID of their upload is left out. So are the
+   * toolchains, which depend on the workers that have answered the client.
+   */
   static ByteString computeFingerprint(WorkflowPlan plan, RunCreated options, boolean noCache) {
     MessageDigest hash = Digests.createHash();
     hash.update(
         hashMessage(
             RunCreated.newBuilder()
-                .setSettings(plan.getSettings())
+                .setSettings(plan.getSettings().toBuilder().clearToolchains())
                 .setPaused(options.getPaused())
                 .setFailurePolicy(options.getFailurePolicy())
                 .build()));
     plan.getTasksList().parallelStream()
+        .map(task -> plan.getSettings().hasWorkspace() ? removeToolchain(task) : task)
         .map(RequestFingerprints::hashMessage)
         .forEachOrdered(hash::update);
     if (noCache) {
@@ -39,6 +44,12 @@ final class RequestFingerprints {
    */
   static long computeCommandFingerprint(MessageLite command) {
     return ByteBuffer.wrap(hashMessage(command)).getLong();
+  }
+
+  private static TaskPlan removeToolchain(TaskPlan task) {
+    return task.toBuilder()
+        .setRequirements(task.getRequirements().toBuilder().clearToolchainId())
+        .build();
   }
 
   private static byte[] hashMessage(MessageLite message) {
