@@ -110,6 +110,7 @@ public final class AttemptManager {
       if (needsReadCheck(run, task, result)) {
         storeUncheckedSuccess(run, task, result);
       } else {
+        InferredOrder.recordUnknownReads(run, task, result);
         storeSuccess(run, task, result);
       }
     } else {
@@ -149,11 +150,11 @@ public final class AttemptManager {
             >= REQUIRED_MACHINE_COUNT;
   }
 
-  /** The manifest orders a task only after what its original command reads. */
+  /** The manifest orders a task only after what its original command reads, and no test. */
   private static boolean needsReadCheck(Run run, int task, AttemptResult result) {
     return run.getHeader().getHasReusableResults()
         && run.getGraph().hasSharedWorkspace()
-        && run.getTask(task).hasOverride()
+        && (run.getTask(task).hasOverride() || InferredOrder.isSequential(run, task))
         && result.hasObservations();
   }
 
@@ -195,6 +196,7 @@ public final class AttemptManager {
     if (!hasSameOutputs && !isRestored) {
       DyndepEdges.removeAfterSuccess(run, task, cluster);
     }
+    InferredOrder.orderAfterWriters(run, task, cluster);
     WriteConflicts.orderAfterOtherWriters(run, task, cluster);
     ReadConflicts.orderReadersAfterWriters(run, task, cluster);
     Suspension.continueDependents(run, task);
@@ -207,6 +209,9 @@ public final class AttemptManager {
       Suspension.supersedeDescendants(run, task, cluster);
     }
     retryOrFail(run, task, result, timeMs);
+    if (!RunStates.isFinished(run.getHeader())) {
+      InferredOrder.orderSequence(run, task, cluster);
+    }
   }
 
   private void storeResult(

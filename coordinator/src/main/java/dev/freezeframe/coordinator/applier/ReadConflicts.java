@@ -39,7 +39,7 @@ public final class ReadConflicts {
 
   private static void orderReader(Run run, int reader, IntStream writers, ClusterState cluster) {
     List<Long> pathIds = run.getTask(reader).getCurrent().getReadPathIdsList();
-    if (pathIds.isEmpty()) {
+    if (pathIds.isEmpty() || InferredOrder.isSequential(run, reader)) {
       return;
     }
     List<ArtifactInput> reads =

@@ -39,6 +39,7 @@ public final class WriteConflicts {
       return;
     }
     TaskGraph graph = run.getGraph();
+    InferredOrder.removeSequentialWriters(run, task, writers);
     retainUnorderedWriters(writers, task, graph);
     if (!writers.isEmpty()) {
       LOGGER
