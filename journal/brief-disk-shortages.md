@@ -7,15 +7,23 @@ The worker now bounds how much can have been taken since its last check, from tw
 
 | Source | Covers |
 | --- | --- |
-| A seccomp notification before each `fallocate` of a task | The one call that takes any amount at once |
+| A seccomp notification before each `fallocate` of a Ninja edge or cached task, which has a filter anyway | The one call that takes any amount at once |
 | `nr_dirtied` in `/proc/vmstat` | Buffered writes of all processes, however late the check is. It includes other disks, which errs toward a rerun. |
 
 A shortage still goes unnoticed if it begins and ends between two checks, the command ignores the error, and the space was taken by:
 
-- `fallocate` in a process without this worker's filter: another program, a task of another worker on the same file system, a command of `exec`,
-  32-bit code, io_uring, a task that runs unobserved after a filter has failed one of its calls, or any task of an unprivileged worker without namespaces;
+- `fallocate` in a process without this worker's filter: a workflow task without `cache`, another program, a task of another worker on the same
+  file system, a command of `exec`, 32-bit code, io_uring, a task that runs unobserved, or any task of a worker without namespaces;
+- a `fallocate` of more than the whole disk, which is ignored;
 - direct I/O, writes to a data directory on tmpfs, or the creation of empty files, while a check is late; or
 - a quota, which the free space does not show.
+
+A filter for `fallocate` alone on every task was built, passed the tester's case, and was undone, because another tester showed that it changes results:
+
+- A signal without `SA_RESTART` fails a call that waits for the listener with `EINTR`, which ext4 never returns. Only the ID of a later call reveals that, so
+  detecting it needs a notification for each exit as well.
+- The kernel refuses `SECCOMP_MODE_STRICT`, and a second listener, under any filter.
+- `fallocate -l 1P`, which the kernel refused at once, discarded every attempt of the worker. Such sizes are now ignored.
 
 These options were rejected by reasoning, and not built:
 

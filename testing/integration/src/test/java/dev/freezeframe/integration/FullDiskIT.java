@@ -10,6 +10,7 @@ import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -125,13 +126,25 @@ class FullDiskIT {
 
   /** On ext4, unlike on a tmpfs, the whole shortage lasts far less than the time between checks. */
   @Test
+  @KnownIssue("brief-full-disk-saves-truncated-output")
   void retriesASuccessThatIgnoredAShortageBetweenTwoChecks(@TempDir Path backingDirectory)
+      throws IOException {
+    expectRetriesAfterBriefShortages(backingDirectory, /* observesReads= */ false);
+  }
+
+  @Test
+  void retriesAnObservedTaskThatIgnoredAShortageBetweenTwoChecks(@TempDir Path backingDirectory)
+      throws IOException {
+    expectRetriesAfterBriefShortages(backingDirectory, /* observesReads= */ true);
+  }
+
+  private static void expectRetriesAfterBriefShortages(Path backingDirectory, boolean observesReads)
       throws IOException {
     try (TestCluster target = new TestCluster("--coordinators", 1, "--workers", 1).start();
         var _ = mountExt4Disk(target, backingDirectory)) {
       TaskProbe targetProbe = target.createProbe();
       // Several tasks, since a check can still fall into one shortage by chance.
-      for (String name : List.of("plain-1", "plain-2", "plain-3", "cached-1", "cached-2")) {
+      for (String name : List.of("a", "b", "c", "d", "e")) {
         TestWorkflow workflow = target.createWorkflow();
         TestWorkflow.TaskBuilder task =
             workflow.addTask(
@@ -147,7 +160,7 @@ class FullDiskIT {
                     os.write(rows, bytes(100_000))
                 os.ftruncate(scratch, 0)'
                 """));
-        if (name.startsWith("cached")) {
+        if (observesReads) {
           task.cache();
         }
 
@@ -162,15 +175,6 @@ class FullDiskIT {
         assertThat(targetProbe.listStartedAttempts(name)).startsWith(1, 2);
       }
     }
-  }
-
-  /** A tmpfs refuses this size before it allocates anything, so no check can see a shortage. */
-  @Test
-  void retriesASuccessThatIgnoredAFailedAllocation() {
-    submitScript("[ $FREEZEFRAME_ATTEMPT != 1 ] || fallocate -l 1G image 2>&-; true")
-        .waitUntilSucceeded();
-
-    assertThat(probe.listStartedAttempts("task")).containsExactly(1, 2);
   }
 
   /** The machine's count of written pages shows what a stalled worker's checks have missed. */
@@ -207,31 +211,32 @@ class FullDiskIT {
       strings = {
         "fallocate -l 60M file; fallocate -l 70M file; fallocate -l 80M file",
         "for index in 1 2 3 4; do fallocate -l 70M file; rm file; done",
+        "fallocate -l 1P file 2>&- || true",
         "truncate -s 1G file; fallocate --punch-hole -l 1G file"
       })
-  void doesNotRetryAllocationsThatFit(String script) {
+  void doesNotRetryAllocationsThatCauseNoShortage(String script) {
     waitUntil(
         "the disk has space",
         () -> countEvents(LOW_SPACE_EVENT) == countEvents(SUFFICIENT_SPACE_EVENT));
 
-    submitScript(script).waitUntilSucceeded();
+    TestWorkflow workflow = cluster.createWorkflow();
+    // The last command fails, since the observations of a success need a second machine.
+    workflow.addTask("task", probe.createCommand(script + "; exit 1")).cache();
+    workflow.submit().waitUntilFailed();
 
     assertThat(probe.listStartedAttempts("task")).containsExactly(1);
   }
 
-  /** The kernel permits one listener, so the second attempt runs without the worker's filter. */
+  /** A filter would refuse strict mode, and let signals interrupt the calls that it reports. */
   @Test
-  void taskCanInstallASeccompListener() {
-    submitScript(
-            """
-            python3 -c 'import ctypes, platform, struct
-            libc = ctypes.CDLL(None)
-            allow = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0x7FFF0000))
-            program = ctypes.create_string_buffer(struct.pack("HP", 1, ctypes.addressof(allow)))
-            libc.prctl(38, 1, 0, 0, 0)
-            assert libc.syscall(317 if platform.machine() == "x86_64" else 277, 1, 8, program) >= 0'
-            """)
-        .waitUntilSucceeded();
+  void unobservedTaskGetsNoSeccompFilter() throws IOException {
+    String ownState =
+        Files.readAllLines(Path.of("/proc/self/status")).stream()
+            .filter(line -> line.startsWith("Seccomp_filters:"))
+            .findFirst()
+            .orElseThrow();
+
+    submitScript("grep -qx '" + ownState + "' /proc/self/status").waitUntilSucceeded();
   }
 
   @Test

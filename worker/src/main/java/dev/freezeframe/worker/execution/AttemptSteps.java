@@ -141,7 +141,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         launcher.createSandbox(
             workspace.describeSandbox(
                 specification, createEnvironment(), log.getFile(), pythonDirectory),
-            selectCallHandler(),
+            findRecorder()
+                .<SystemCallHandler>map(recorder -> recorder.includeObserver(allocations)),
             exitListener);
     boolean hasChannels = isSender || specification.getSenderNamesCount() > 0;
     sandbox.setDelayPolicy(
@@ -167,7 +168,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
     Termination termination = applyFullDisk(checkTermination(reported));
-    return Terminations.applyInterference(termination, findRecorder(), allocations);
+    return findRecorder()
+        .map(recorder -> Terminations.applyInterference(termination, recorder))
+        .orElse(termination);
   }
 
   /** Decides whether, and when, a task runs again whose attempt was lost for lack of space. */
@@ -312,16 +315,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
     workspace.prepareFiles(fetched);
     specification = fetched.toBuilder().clearInputs().clearWorkers().build();
-  }
-
-  /** A task runs without a filter once one has failed a call of an earlier attempt. */
-  private Optional<SystemCallHandler> selectCallHandler() {
-    return specification.getUnobserved()
-        ? Optional.empty()
-        : Optional.of(
-            findRecorder()
-                .<SystemCallHandler>map(recorder -> recorder.includeObserver(allocations))
-                .orElse(allocations));
   }
 
   /** Without namespaces, the worker's own files could not be told from the host's. */

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * be attributed to the disk. A lack of inodes counts as a lack of space.
  *
  * <p>Space can run out and be freed again between two checks. So the disk also counts as full if
- * the machine's writes and the tasks' {@code fallocate} calls since a check could have taken what
- * was free then.
+ * the machine's writes and the observed tasks' {@code fallocate} calls since a check could have
+ * taken what was free then.
  */
 final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   private enum Level {
@@ -143,8 +143,11 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     // An overlay has a device of its own, but the size of its upper file system. The link of a
     // process that forbids inspection cannot be followed, so its file may be anywhere.
     long capacityBytes = file.toFile().getTotalSpace();
+    long diskBytes = directory.toFile().getTotalSpace();
+    // No retry could provide more than the whole disk, and the kernel may refuse it at once.
     if (sizeBytes > 0
-        && (capacityBytes == directory.toFile().getTotalSpace() || !Files.exists(file))) {
+        && sizeBytes <= diskBytes
+        && (capacityBytes == diskBytes || !Files.exists(file))) {
       recordAllocation(user, threadId, sizeBytes);
     }
   }

@@ -4,11 +4,9 @@ import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.observation.AccessRecorder;
-import dev.freezeframe.worker.observation.AllocationObserver;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Optional;
 
 /** Translates exits and I/O failures into {@link Termination}s. */
 final class Terminations {
@@ -94,17 +92,12 @@ final class Terminations {
         .build();
   }
 
-  /** Discards an attempt of which a seccomp filter may have failed a system call. */
-  static Termination applyInterference(
-      Termination termination, Optional<AccessRecorder> recorder, AllocationObserver allocations) {
+  /** Discards an attempt of which {@code recorder} may have failed a system call. */
+  static Termination applyInterference(Termination termination, AccessRecorder recorder) {
     // Without an exit code the sandbox may not have exited, and the recorder would block.
     if (termination.getCause() == Termination.Cause.LOST
         || !termination.hasExitCode()
-        || !recorder
-            .map(
-                present ->
-                    present.mayHaveFailedCall(termination.getExitCode() - SIGNAL_EXIT_CODE_BASE))
-            .orElseGet(allocations::hasFailedCall)) {
+        || !recorder.mayHaveFailedCall(termination.getExitCode() - SIGNAL_EXIT_CODE_BASE)) {
       return termination;
     }
     return termination.toBuilder()

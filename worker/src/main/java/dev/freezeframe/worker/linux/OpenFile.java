@@ -77,8 +77,17 @@ public record OpenFile(Path path, Object fileKey, boolean writable) {
 
   /** Returns the {@link #path} of each socket that waits for connections. */
   public static Set<Path> listListeningSockets() {
+    return listSockets(SOCKET_TABLES);
+  }
+
+  /** Returns the {@link #path} of each UDP socket that is bound and has no peer. */
+  public static Set<Path> listUnconnectedUdpSockets() {
+    return listSockets(List.of(new SocketTable("udp", "07", 9), new SocketTable("udp6", "07", 9)));
+  }
+
+  private static Set<Path> listSockets(List<SocketTable> tables) {
     Set<Path> sockets = new HashSet<>();
-    for (SocketTable table : SOCKET_TABLES) {
+    for (SocketTable table : tables) {
       new ProcessTable()
           .readText((int) ProcessHandle.current().pid(), "net/" + table.name())
           .lines()

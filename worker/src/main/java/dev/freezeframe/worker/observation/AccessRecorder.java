@@ -35,6 +35,8 @@ public final class AccessRecorder implements SystemCallHandler {
   /** Their libuv batches {@code epoll_ctl} calls in an io_uring if the kernel permits one. */
   private static final Pattern CMAKE_PROGRAM = Pattern.compile(".*/bin/(cmake|cpack|ctest)");
 
+  private static final int SECCOMP_FILTER_FLAG_NEW_LISTENER = 8;
+
   private final Instant startTime = Instant.now();
 
   /** Held while there are processes, and guards the fields below. */
@@ -213,7 +215,11 @@ public final class AccessRecorder implements SystemCallHandler {
       case RT_SIGACTION -> interruptions.handleSignalAction(arguments);
       case KILL, PIDFD_SEND_SIGNAL, RT_SIGQUEUEINFO, TKILL ->
           interruptions.recordSentSignal(arguments.getInteger(1));
-      case SECCOMP -> hasRequestedListener |= AllocationObserver.requestsListener(listener);
+      // libseccomp tests for the flag with a null program.
+      case SECCOMP ->
+          hasRequestedListener |=
+              (arguments.getInteger(1) & SECCOMP_FILTER_FLAG_NEW_LISTENER) != 0
+                  && listener.getArgument(2) != 0;
       case RT_TGSIGQUEUEINFO, TGKILL -> interruptions.recordSentSignal(arguments.getInteger(2));
       case RENAME, RENAMEAT, RENAMEAT2 -> prepareRename(call, arguments, listener.getThreadId());
       default -> {}

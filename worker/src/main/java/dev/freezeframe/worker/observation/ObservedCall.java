@@ -132,7 +132,7 @@ enum ObservedCall {
     return number;
   }
 
-  SeccompFilter.Rule createRule() {
+  private SeccompFilter.Rule createRule() {
     return switch (this) {
       case FALLOCATE -> new SeccompFilter.Rule(number, 1, AllocationObserver.ALLOCATING_MODES);
       case PTRACE -> AttachmentCounter.RULE;

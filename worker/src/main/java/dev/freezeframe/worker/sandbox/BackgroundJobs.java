@@ -1,12 +1,17 @@
 package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.linux.OpenFile;
+import dev.freezeframe.worker.linux.ProcessStatus;
 import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.SeccompFilter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Tells the background jobs that only wait for a client from those that may still do work. */
@@ -14,20 +19,21 @@ final class BackgroundJobs {
   /** These write only to files that they have open already. */
   private static final Set<String> COPYING_PROGRAMS = Set.of("cat", "tail", "tee");
 
-  private final ProcessTable table = new ProcessTable();
-  private final Set<Path> listeningSockets = OpenFile.listListeningSockets();
+  private static final int READ_CALL_NUMBER = SeccompFilter.selectNumber(0, 63);
 
-  private BackgroundJobs() {}
+  private final ProcessTable table = new ProcessTable();
+  private final Set<Path> listeningSockets = new HashSet<>(OpenFile.listListeningSockets());
+
+  private BackgroundJobs() {
+    listeningSockets.addAll(OpenFile.listUnconnectedUdpSockets());
+  }
 
   /** Returns those of {@code rootPids} that are no server and may still write something new. */
   static List<Integer> listUnfinishedJobs(List<Integer> rootPids) throws IOException {
     var jobs = new BackgroundJobs();
     List<Integer> unfinishedPids = new ArrayList<>();
     for (int pid : rootPids) {
-      // No command follows a sleep that has no parent.
-      if (!jobs.isPassive(pid)
-          && !jobs.readProgramName(pid).equals("sleep")
-          && !jobs.isServer(pid)) {
+      if (!jobs.isPassive(pid, /* isRoot= */ true) && !jobs.isServer(pid)) {
         unfinishedPids.add(pid);
       }
     }
@@ -41,7 +47,7 @@ final class BackgroundJobs {
     }
     boolean hasServerChild = false;
     for (int child : table.listChildren(pid)) {
-      if (isPassive(child)) {
+      if (isPassive(child, /* isRoot= */ false)) {
         continue;
       }
       if (!isServer(child)) {
@@ -59,12 +65,42 @@ final class BackgroundJobs {
             && !Files.isReadable(Path.of("/proc/" + pid + "/fd")));
   }
 
-  private boolean isPassive(int pid) {
-    return COPYING_PROGRAMS.contains(readProgramName(pid))
-        || table
-            .readStatus(pid)
-            .filter(status -> status.state() == 'Z' && status.threadCount() <= 1)
-            .isPresent();
+  /** Returns whether the process and its descendants start nothing by themselves. */
+  private boolean isPassive(int pid, boolean isRoot) throws IOException {
+    Optional<ProcessStatus> status = table.readStatus(pid);
+    if (status.isEmpty() || status.get().threadCount() > 1) {
+      return false;
+    }
+    String name = readProgramName(pid);
+    // No command follows a sleep that has no parent.
+    return (status.get().state() == 'Z'
+            || COPYING_PROGRAMS.contains(name)
+            || (isRoot && name.equals("sleep"))
+            || isReadingInputPipe(pid))
+        && areChildrenPassive(pid);
+  }
+
+  /** A process keeps its children across {@code exec}. */
+  private boolean areChildrenPassive(int pid) throws IOException {
+    for (int child : table.listChildren(pid)) {
+      if (!isPassive(child, /* isRoot= */ false) && !isServer(child)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Recognizes a filter of a server's log, such as {@code sed}. Its writer is judged by itself. */
+  private boolean isReadingInputPipe(int pid) {
+    try {
+      return table.readText(pid, "syscall").startsWith(READ_CALL_NUMBER + " 0x0 ")
+          && Files.readSymbolicLink(Path.of("/proc/" + pid + "/fd/0"))
+              .toString()
+              .startsWith("pipe:");
+    } catch (IOException | UncheckedIOException _) {
+      // The process has exited, or forbids inspection.
+      return false;
+    }
   }
 
   private String readProgramName(int pid) {

@@ -161,13 +161,21 @@ class BackgroundProcessTest {
             + " server.accept()'";
     try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
       List<TestTask> servers = new ArrayList<>();
-      for (String job : List.of("%s", "(%s; true)", "(%s | tee server.log)", "%s 2>&- | cat")) {
+      for (String job :
+          List.of(
+              "%s", "(%s; true)", "(%s | tee server.log)", "%s 2>&- | cat", "(%s | sed s/a/b/)")) {
         servers.add(fixture.launchTask(job.formatted(server) + " >/dev/null 2>&1 &"));
       }
+      servers.add(
+          fixture.launchTask(
+              "python3 -c 'import socket; server = socket.socket(type=socket.SOCK_DGRAM);"
+                  + " server.bind((\"127.0.0.1\", 0)); server.recv(1)' >/dev/null 2>&1 &"));
       List<TestTask> unfinishedJobs = new ArrayList<>();
       for (String job :
           List.of(
               "(sleep 600; echo >output)",
+              "( (sleep 600; echo >output) & exec tail -f /dev/null)",
+              "( (sleep 600; echo) | (read line; echo >output))",
               "(" + server + " & sleep 600; echo >output)",
               "python3 -c 'import time; time.sleep(600)'")) {
         unfinishedJobs.add(fixture.launchTask(job + " >/dev/null 2>&1 &"));

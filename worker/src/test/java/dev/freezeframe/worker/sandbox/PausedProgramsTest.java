@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
-import dev.freezeframe.worker.observation.AllocationObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -129,13 +127,7 @@ class PausedProgramsTest {
   }
 
   private TestTask launchCommand(String command) throws IOException {
-    TestTask task =
-        fixture.launchTask(
-            "INPUT=" + inputDirectory + "; " + command,
-            List.of(),
-            List.of(),
-            Optional.empty(),
-            Optional.of(new AllocationObserver((_, _, _) -> {})));
+    TestTask task = fixture.launchTask("INPUT=" + inputDirectory + "; " + command);
     task.waitForHeartbeat();
     waitUntil(() -> !command.contains("ready") || Files.exists(task.directory().resolve("ready")));
     return task;
