@@ -11,8 +11,6 @@ import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -108,27 +106,26 @@ public final class InferredOrder {
   /** Returns the succeeded {@code candidates} that have changed what {@code reader} has read. */
   private static BitSet findWriters(Run run, int reader, IntStream candidates) {
     List<Long> pathIds = run.getTask(reader).getCurrent().getReadPathIdsList();
-    Set<String> ownDirectories =
-        listChanges(run, reader).stream()
-            .filter(FileEntry::hasDirectory)
-            .map(FileEntry::getPath)
-            .collect(Collectors.toSet());
+    List<String> scratchGlobs =
+        run.getGraph().getPlan().getSettings().getWorkspace().getScratchGlobsList();
     BitSet writers = new BitSet();
     candidates
         .filter(other -> other != reader && hasSucceeded(run, other))
         .filter(
             other ->
                 listChanges(run, other).stream()
-                    .anyMatch(change -> isRelevant(change, pathIds, ownDirectories)))
+                    .anyMatch(change -> isRelevant(change, pathIds, scratchGlobs)))
         .forEach(writers::set);
     return writers;
   }
 
-  /** A directory that both tasks create, as each test does for its runner's log, orders neither. */
+  /** Each test creates the directories of its runner's logs, so those order none. */
   private static boolean isRelevant(
-      FileEntry change, List<Long> pathIds, Set<String> ownDirectories) {
+      FileEntry change, List<Long> pathIds, List<String> scratchGlobs) {
     String path = change.getPath();
-    if (change.hasDirectory() && (!change.getCreated() || ownDirectories.contains(path))) {
+    if (change.hasDirectory()
+        && (!change.getCreated()
+            || scratchGlobs.stream().anyMatch(glob -> glob.startsWith(path + "/")))) {
       return false;
     }
     int separatorIndex = path.lastIndexOf('/');
