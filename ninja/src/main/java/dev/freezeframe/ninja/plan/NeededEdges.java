@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.Substitute;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ public final class NeededEdges {
   private final HistoryCheck check;
   private final Predicate<String> isHostPath;
   private final RecipeHashes recipes;
+  private final TouchedInputs touchedInputs;
   private final boolean rebuild;
   private final DyndepFiles dyndepFiles;
   private final AncestryHashes ancestries;
@@ -61,6 +63,7 @@ public final class NeededEdges {
       HistoryCheck check,
       Predicate<String> isHostPath,
       RecipeHashes recipes,
+      TouchedInputs touchedInputs,
       boolean rebuild,
       List<String> targets) {
     this.graph = graph;
@@ -68,6 +71,7 @@ public final class NeededEdges {
     this.check = check;
     this.isHostPath = isHostPath;
     this.recipes = recipes;
+    this.touchedInputs = touchedInputs;
     this.rebuild = rebuild;
     this.dyndepFiles = new DyndepFiles(graph);
     this.ancestries = new AncestryHashes(graph, history::findRecord);
@@ -244,6 +248,14 @@ public final class NeededEdges {
     }
     if (dyndepFiles.hasImplicitOutputAmong(edge, record.get().getSourceTreeOutputsList())) {
       return new Verdict.Dirty("its record lacks an output that its dyndep file declares");
+    }
+    try {
+      Optional<String> overwritten = touchedInputs.findOverwrittenFile(edge, record.get());
+      if (overwritten.isPresent()) {
+        return new Verdict.Dirty(overwritten.get() + " has changed, and an input is newer");
+      }
+    } catch (IOException e) {
+      return new Verdict.Dirty("its files cannot be compared: " + e.getMessage());
     }
     if (hasCurrentDyndep(edge) && !dyndepFiles.hasStatement(edge)) {
       return new Verdict.Dirty("its dyndep file is missing, is malformed or does not mention it");

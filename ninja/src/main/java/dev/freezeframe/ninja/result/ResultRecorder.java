@@ -12,6 +12,7 @@ import dev.freezeframe.action.PathResolver;
 import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.action.TreeView;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
@@ -32,6 +33,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -317,8 +319,11 @@ public final class ResultRecorder {
             files.getSubmittedView().roots(),
             outputs,
             staged.observations().orElseThrow(),
-            Stream.concat(
-                    SourceTreeOutputs.listCreatedPaths(record).stream(), patchedPaths.stream())
+            Stream.of(
+                    SourceTreeOutputs.listCreatedPaths(record),
+                    patchedPaths,
+                    listEditedDirectories(outputs))
+                .flatMap(Collection::stream)
                 .toList());
     rewrittenPathsByEdge.put(edge.getName(), sourceOutputs.listRewrittenPaths());
     record.clearSourceTreeOutputs().addAllSourceTreeOutputs(sourceOutputs.listPaths());
@@ -354,6 +359,16 @@ public final class ResultRecorder {
                     files.getSubmittedView(), output.getPath(), Observation.Kind.ENTRY));
       }
     }
+  }
+
+  private List<String> listEditedDirectories(List<FileEntry> outputs) {
+    return outputs.stream()
+        .filter(output -> output.hasDirectory() && output.getCreated())
+        .map(FileEntry::getPath)
+        .filter(
+            directory ->
+                revertedPaths.stream().anyMatch(path -> FileTrees.isWithin(path, directory)))
+        .toList();
   }
 
   private void selectReads(

@@ -7,6 +7,7 @@ import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.DyndepFiles;
+import dev.freezeframe.ninja.plan.TouchedInputs;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
@@ -78,11 +79,19 @@ public final class SourceGuard {
     this.declaredChanges = new DeclaredChanges(graph, dyndepFiles, history, submitted);
     Path buildDirectory = graph.getBuildDirectory();
     boolean isInSourceBuild = SourceTreeOutputs.isInSourceBuild(buildDirectory, submitted);
+    // An edge that replaces a whole directory usually extracts sources, even in the build
+    // directory.
+    Set<String> replacedDirectories = new HashSet<>();
     for (StagedResult staged : results) {
       for (FileEntry output : staged.result().getOutputsList()) {
         Path file = buildDirectory.resolve(output.getPath()).normalize();
         String path = graph.unifyPath(output.getPath());
-        if ((isInSourceBuild || !file.startsWith(buildDirectory))
+        if (output.hasDirectory() && output.getCreated()) {
+          replacedDirectories.add(file.toString());
+        }
+        if ((isInSourceBuild
+                || !file.startsWith(buildDirectory)
+                || ResultRecorder.isWithinAny(file.toString(), replacedDirectories))
             && !graph.isGenerated(path)
             && !dyndepFiles.isImplicitOutput(path)) {
           writesByPath
@@ -184,7 +193,16 @@ public final class SourceGuard {
     if (changedEdges == null) {
       changedEdges = declaredChanges.findChangedEdges(results);
     }
-    return writes.stream().map(Write::getWriter).anyMatch(changedEdges::contains);
+    for (Write write : writes) {
+      if (changedEdges.contains(write.getWriter())
+          || TouchedInputs.isTouchedAfter(
+              graph,
+              graph.findProducer(write.getWriter()).orElseThrow(),
+              Path.of(write.output().getPath()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

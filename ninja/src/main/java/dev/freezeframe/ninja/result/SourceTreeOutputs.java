@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * What one edge has created or changed among the sources, such as an extracted archive. As with
  * Ninja, the user may edit those files without making the edge outdated, which would overwrite the
  * edits. Declared inputs and outputs always count, and so do the inputs in its depfile. In the
- * build directory, only the files of an ancestor that the edge has patched are among these.
+ * build directory, these are only the files of an ancestor that the edge has patched, and the
+ * directories in which it has once undone an edit.
  */
 final class SourceTreeOutputs {
   /** A build directory with one of these is also the source directory. */
@@ -41,7 +42,8 @@ final class SourceTreeOutputs {
   /**
    * @param outputs with absolute paths, each after its ancestors
    * @param earlierPaths the {@link #listPaths} of the edge's last execution, and the files that it
-   *     rewrites after an ancestor has created them
+   *     rewrites after an ancestor has created them, and the directories above an edit that it has
+   *     undone
    */
   SourceTreeOutputs(
       BuildEdge edge,
@@ -64,7 +66,10 @@ final class SourceTreeOutputs {
           || isWithinAny(path, paths)) {
         continue;
       }
-      boolean isAmongSources = isInSourceBuild || !Path.of(path).startsWith(buildDirectory);
+      boolean isAmongSources =
+          isInSourceBuild
+              || !Path.of(path).startsWith(buildDirectory)
+              || (output.hasDirectory() && earlier.contains(path));
       if (!isAmongSources && (!output.hasFile() || output.getCreated())) {
         continue;
       }

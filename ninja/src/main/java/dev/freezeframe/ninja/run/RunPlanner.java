@@ -11,6 +11,7 @@ import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.plan.PlanBuilder;
 import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.plan.ScratchGlobs;
+import dev.freezeframe.ninja.plan.TouchedInputs;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.scan.SourceRoots;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
@@ -186,7 +187,7 @@ final class RunPlanner {
     SummaryBuilder builder = new SummaryBuilder(graph, history, digests);
     try {
       if (builder.observeManifest(stateDirectory, manifestLoadTime)
-          && builder.observeTargets(options.targets(), recipes)) {
+          && builder.observeTargets(options.targets(), recipes, stateDirectory)) {
         return Optional.of(builder.buildSummary(summaryKey));
       }
     } catch (IOException | InvalidWorkflowException _) {
@@ -222,7 +223,15 @@ final class RunPlanner {
   private NeededEdges selectEdges(
       BuildGraph graph, List<String> targets, HistoryCheck check, Predicate<String> isHostPath) {
     hashRecipes(graph);
-    return new NeededEdges(graph, history, check, isHostPath, recipes, options.rebuild(), targets);
+    return new NeededEdges(
+        graph,
+        history,
+        check,
+        isHostPath,
+        recipes,
+        new TouchedInputs(graph, stateDirectory.getPath(), localFiles),
+        options.rebuild(),
+        targets);
   }
 
   private CompletableFuture<WorkflowPlan.Builder> startPlan(

@@ -7,6 +7,7 @@ import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.plan.RecipeHashes;
+import dev.freezeframe.ninja.plan.TouchedInputs;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.BuildSummaries;
 import dev.freezeframe.ninja.state.FileDigests;
@@ -70,7 +71,8 @@ final class SummaryBuilder {
   }
 
   /** Returns whether the targets are up to date wherever the history is valid. */
-  boolean observeTargets(List<String> targets, RecipeHashes recipes) throws IOException {
+  boolean observeTargets(List<String> targets, RecipeHashes recipes, StateDirectory stateDirectory)
+      throws IOException {
     // The meaning of "FILE^" can depend on symbolic links that no edge has observed.
     if (targets.stream().anyMatch(target -> target.endsWith("^"))) {
       return false;
@@ -85,6 +87,7 @@ final class SummaryBuilder {
             HistoryCheck.assumeNoDifferences(history),
             _ -> true,
             recipes,
+            new TouchedInputs(graph, stateDirectory.getPath(), localFiles),
             /* rebuild= */ false,
             graph.resolveTargets(targets));
     if (!edges.listOutdatedEdges().isEmpty()) {
@@ -98,6 +101,11 @@ final class SummaryBuilder {
     }
     List<String> namesWithoutSubstitutes = new ArrayList<>();
     for (BuildEdge edge : edges.getEdges().stream().filter(edges::hasCommand).toList()) {
+      if (history.findRecord(edge.getName()).orElseThrow().getSourceTreeOutputsCount() > 0) {
+        for (String source : TouchedInputs.listSources(graph, edge)) {
+          observePath(source, Observation.Kind.TIMESTAMP);
+        }
+      }
       Map<Observation, Observation> substitutes = edges.findSubstitutes(edge);
       if (substitutes.isEmpty()) {
         namesWithoutSubstitutes.add(edge.getName());

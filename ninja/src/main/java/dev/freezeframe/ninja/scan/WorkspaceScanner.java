@@ -150,7 +150,10 @@ public final class WorkspaceScanner {
       // As with Ninja, an edge finds what an earlier build has written, and may keep or extend it.
       excludedPaths =
           roots
-              .addFiles(PublishedVersions.listWrittenPaths(stateDirectory.getPath()))
+              .addFiles(
+                  PublishedVersions.listWrittenFiles(stateDirectory.getPath()).stream()
+                      .map(file -> Path.of(file.getPath()))
+                      .toList())
               .listUnrelatedPaths();
     }
     excludedPaths.addAll(listExcludedPaths(stateDirectory, options));

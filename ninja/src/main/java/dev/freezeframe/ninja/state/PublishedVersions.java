@@ -44,14 +44,13 @@ public final class PublishedVersions {
     }
   }
 
-  /** Returns the paths at which any run has written a file or link. */
-  public static List<Path> listWrittenPaths(Path stateDirectory) throws IOException {
+  /** Returns the last file or link that any run has written at each path. */
+  public static List<FileEntry> listWrittenFiles(Path stateDirectory) throws IOException {
     PublicationRecord record = readRecord(getRecordFile(stateDirectory));
-    return Stream.concat(
-            record.getEarlierVersionsList().stream(), record.getRunVersionsList().stream())
-        .filter(PublishedVersions::isFileOrLink)
-        .map(entry -> Path.of(entry.getPath()))
-        .toList();
+    Map<String, FileEntry> versions = new HashMap<>();
+    Stream.concat(record.getEarlierVersionsList().stream(), record.getRunVersionsList().stream())
+        .forEach(entry -> versions.put(entry.getPath(), entry));
+    return versions.values().stream().filter(PublishedVersions::isFileOrLink).toList();
   }
 
   public boolean hasRecordOfRun() {

@@ -215,6 +215,45 @@ class NinjaSourceEditsIT {
   }
 
   @Test
+  void treeThatIsExtractedInTheBuildDirectoryBecomesEditable() throws IOException {
+    project.writeManifest(
+        """
+        build extracted: sh
+          c = rm -rf library && mkdir library && echo a > library/source && touch extracted
+        build product: sh extracted
+          c = cp library/source product
+        """);
+    project.buildTargets();
+    Path source = project.writeFile("build/library/source", "first edit");
+
+    expectConflict(source);
+
+    assertThat(project.buildTargets()).containsExactly("product");
+    assertThat(project.resolveOutput("product")).hasContent("first edit");
+    Files.writeString(source, "second edit");
+    assertThat(project.buildTargets()).containsExactly("product");
+  }
+
+  @Test
+  void touchedInputRestoresOnlyAFileThatHasChangedBefore() throws IOException {
+    project.writeFile("template", "main");
+    project.writeManifest(
+        "build stamp: sh ../template\n  c = cp ../template ../header && touch stamp\n");
+    project.buildTargets();
+    Path header = project.directory().resolve("header");
+    String touchTemplate = "until [ template -nt header ]; do touch template; done";
+    project.runScript(touchTemplate);
+    assertThat(project.buildTargets()).isEmpty();
+    project.runScript("echo feature > header && touch -d 2020-01-01 header");
+    assertThat(project.buildTargets()).isEmpty();
+    project.runScript("touch header; " + touchTemplate);
+
+    project.buildTargets();
+
+    assertThat(header).hasContent("main");
+  }
+
+  @Test
   void unobservableExtractionKeepsAnAddedFile() throws IOException {
     project.writeManifest(
         """
