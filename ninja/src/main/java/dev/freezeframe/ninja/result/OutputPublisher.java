@@ -52,6 +52,7 @@ public final class OutputPublisher {
   private final Set<String> unorderedPaths = new TreeSet<>();
   private final Set<String> changedOverrides = new TreeSet<>();
   private final Map<String, SourceGuard.Objection> objections = new HashMap<>();
+  private final Set<String> editedPaths = new TreeSet<>();
   private boolean trustsFileDigests;
 
   /**
@@ -103,6 +104,9 @@ public final class OutputPublisher {
       guard
           .findObjection(submitted.getVersion(path), change.entry(), earlier)
           .ifPresent(objection -> objections.put(path, objection));
+      if (guard.keepsEdit(submitted.getVersion(path), earlier)) {
+        editedPaths.add(path);
+      }
     }
     // Only attempts that have been superseded since an earlier publication have changed these.
     for (String path : published.listRunPaths()) {
@@ -187,7 +191,7 @@ public final class OutputPublisher {
     Set<String> changedPaths = new TreeSet<>(conflicts);
     changedPaths.removeAll(objections.keySet());
     Set<String> repatchedPaths = listConflicts(SourceGuard.Objection.REPEATED_PATCH);
-    Set<String> editedPaths = listConflicts(SourceGuard.Objection.DISCARDED_EDIT);
+    Set<String> discardedPaths = listConflicts(SourceGuard.Objection.DISCARDED_EDIT);
     Set<String> revertedPaths = listRevertedPaths();
     List<String> messages = new ArrayList<>();
     addMessage(
@@ -196,7 +200,7 @@ public final class OutputPublisher {
         "the build changed files that were also changed on this machine meanwhile, or were not uploaded, and the local versions were kept: %s. Their edges run again in the next build");
     addMessage(
         messages,
-        editedPaths,
+        discardedPaths,
         "edges that ninja would not have run have replaced or deleted edited sources, and the edits were kept: %s. Move these files away to build");
     addMessage(
         messages,
@@ -431,7 +435,7 @@ public final class OutputPublisher {
         versions.add(change.entry());
       }
     }
-    published.saveVersions(versions);
+    published.saveVersions(versions, editedPaths);
   }
 
   private boolean isPrerequisite(LocalChange deletion) {

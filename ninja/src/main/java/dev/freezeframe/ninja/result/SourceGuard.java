@@ -149,6 +149,25 @@ public final class SourceGuard {
     return Optional.empty();
   }
 
+  /**
+   * Returns whether the run has only rewritten an edit of {@code published}, as a formatter does.
+   */
+  boolean keepsEdit(FileEntry original, FileEntry published) throws IOException {
+    List<Write> writes = writesByPath.getOrDefault(original.getPath(), List.of());
+    if (writes.isEmpty()
+        || !original.hasFile()
+        || published.getDeleted()
+        || hasSameContent(original, published)) {
+      return false;
+    }
+    for (Write write : writes) {
+      if (discardsContent(write, original)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** So does a nested build, which also updates the state files that its configuration has left. */
   private boolean hasRebuiltOwnFiles(Write write) throws IOException {
     for (FileEntry output : write.staged().result().getOutputsList()) {

@@ -35,10 +35,11 @@ public final class PublishedVersions {
     PublicationRecord record = readRecord(recordFile);
     this.hasRecordOfRun = record.getRunKey().equals(runKey);
     record.getEarlierVersionsList().forEach(entry -> earlierVersions.put(entry.getPath(), entry));
+    Set<String> edited = Set.copyOf(record.getEditedPathsList());
     for (FileEntry entry : record.getRunVersionsList()) {
       if (hasRecordOfRun) {
         addRunVersion(entry);
-      } else {
+      } else if (!edited.contains(entry.getPath())) {
         earlierVersions.put(entry.getPath(), entry);
       }
     }
@@ -73,11 +74,13 @@ public final class PublishedVersions {
         .toList();
   }
 
-  public void saveVersions(List<FileEntry> added) throws IOException {
+  /** The versions of {@code editedPaths} have been derived from edits, and stay the user's. */
+  public void saveVersions(List<FileEntry> added, Set<String> editedPaths) throws IOException {
     added.forEach(this::addRunVersion);
     PublicationRecord record =
         PublicationRecord.newBuilder()
             .setRunKey(runKey)
+            .addAllEditedPaths(editedPaths)
             .addAllRunVersions(runVersions.values().stream().flatMap(List::stream).toList())
             .addAllEarlierVersions(
                 earlierVersions.values().parallelStream()

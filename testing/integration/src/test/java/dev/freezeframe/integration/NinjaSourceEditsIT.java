@@ -254,6 +254,26 @@ class NinjaSourceEditsIT {
   }
 
   @Test
+  void formattedEditIsStillAnEdit() throws IOException {
+    project.writeFile("style", "1");
+    project.writeManifest(
+        """
+        build extracted: sh
+          c = echo original > ../source && touch extracted
+        build formatted: sh extracted ../style
+          c = sed -i s/raw/formatted/ ../source && touch formatted
+        """);
+    project.buildTargets();
+    Path source = project.writeFile("source", "raw edit");
+    project.writeFile("style", "2");
+    project.buildTargets();
+
+    project.runNinja("--rebuild").expectExitCode(1);
+
+    assertThat(source).hasContent("formatted edit");
+  }
+
+  @Test
   void unobservableExtractionKeepsAnAddedFile() throws IOException {
     project.writeManifest(
         """
