@@ -48,3 +48,12 @@ Every test class ran once on two cores of a loaded machine, the multi-process cl
 One browser test never saw a restored task's explanation, and its run then kept a slot that four later tests needed. The test clicked the task
 directly after Resume, which moves the table. That the click was lost is a guess, since the cluster had been deleted. The test now waits for the
 resume, and checks which task is selected.
+
+## Short stops in `DisturbanceTest`
+
+The class had failed as `nobody`, who cannot raise priorities, at a load average of 200. That report was not kept. With two copies of the class and 30 busy
+loops on one core, two methods failed in each copy: stops that were meant to last 0.3 s at most took up to 3.7 s, and the detector rightly found the clock readers.
+The first command's stop included the stops of all others, and a `kill` process for each.
+
+Each command now has its own thread, and the signal needs no process. Under the same load, stops still lasted up to 2.3 s. So the test also measures
+each one, and accepts a clock reader's verdict of over 2 s for a command whose short stop has really taken over 1 s.

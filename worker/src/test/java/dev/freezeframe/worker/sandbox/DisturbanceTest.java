@@ -21,8 +21,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -44,6 +46,8 @@ import org.junit.jupiter.params.provider.EnumSource;
     names = {"NAMESPACES_SIGNAL", "SUBREAPER_CGROUP"})
 class DisturbanceTest {
   private static final String UNDISTURBED = "undisturbed";
+  private static final String CLOCK_READER_REASON =
+      "[\\w ]+ for (?![01]\\.)[\\d.]+ s.* (reads? a clock.*|with a timeout|imports \\w+)";
   private static final String WORK_LOOP = "while :; do sleep 0.1; done";
   private static final Duration LONG_STOP = TOLERANCE.plusMillis(100);
 
@@ -52,6 +56,9 @@ class DisturbanceTest {
   @Parameter LauncherKind kind;
   @AutoClose private LauncherFixture fixture;
   private final List<Case> cases = new ArrayList<>();
+
+  /** The commands for which a saturated machine has turned a short stop into a long one. */
+  private final Set<TestTask> overlongTasks = ConcurrentHashMap.newKeySet();
 
   private record Case(String command, String expectedPattern, TestTask task) {}
 
@@ -492,14 +499,18 @@ class DisturbanceTest {
     }
   }
 
-  private static boolean stopAndThaw(TestTask task, Duration length) throws Exception {
+  private boolean stopAndThaw(TestTask task, Duration length) throws Exception {
     int shellPid = task.listPids().getFirst();
+    long startNanos = System.nanoTime();
     task.stopSandbox();
     long heartbeatCount = task.getHeartbeatCount();
     UserSignal.sendToPid(shellPid);
     Thread.sleep(length);
     task.sandbox().thaw();
     waitUntil(() -> task.exit().isDone() || task.getHeartbeatCount() > heartbeatCount);
+    if (length.compareTo(LONG_DELAY) < 0 && System.nanoTime() - startNanos > LONG_DELAY.toNanos()) {
+      overlongTasks.add(task);
+    }
     return true;
   }
 
@@ -511,8 +522,10 @@ class DisturbanceTest {
       Optional<Disturbance> disturbance =
           current.task().sandbox().findDisturbance().filter(Disturbance::affectsSuccess);
       String message = disturbance.map(Disturbance::message).orElse(UNDISTURBED);
-      assertions.add(
-          () -> assertThat(message).as("%s", current.command()).matches(current.expectedPattern()));
+      String pattern =
+          current.expectedPattern()
+              + (overlongTasks.contains(current.task()) ? "|" + CLOCK_READER_REASON : "");
+      assertions.add(() -> assertThat(message).as("%s", current.command()).matches(pattern));
     }
     assertAll(assertions);
   }
