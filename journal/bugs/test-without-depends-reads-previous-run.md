@@ -6,10 +6,7 @@ check the file of another without declaring it.
 
 **Cause.** The two tasks have no order, so the reader gets the submitted version.
 
-**Fix.** After a run that has succeeded, `CTestOrder` fails the command if a test has read the submitted version of a
-file that an earlier test has changed, and names both. Running the tests again was rejected, because tests that
-accumulate data, such as coverage, would count twice. The run itself stays `succeeded`.
+**Fix.** At first the client failed the command after the run, and named both tests. Now the coordinator repeats the reader after the
+writer: see [current-ctest-passes-on-outdated-file](current-ctest-passes-on-outdated-file.md).
 
-**Test.** `TestVerdictIT.testWithoutDependsDoesNotPassWithTheFileOfAnEarlierRun`.
-
-**Cost.** If that file differs in every run, the command fails until `DEPENDS` is added.
+**Test.** `TestVerdictIT.testWithoutDependsSeesTheChangesOfAnEarlierTest`.

@@ -48,7 +48,10 @@ public final class VerdictFinder {
               .build();
         }
       }
-      if (run.tasks().get(task).getRevalidation().getChecksReads()) {
+      boolean checksReads = run.tasks().get(task).getRevalidation().getChecksReads();
+      if (checksReads && edge.getIsSequential()) {
+        verdict.addAllReadPathIds(UnorderedReads.computeSequentialPathIds(files, task));
+      } else if (checksReads) {
         Set<String> observedPaths = UnorderedReads.loadObservedPaths(files, task);
         AddedInputs missing = UnorderedReads.findMissingInputs(run, task, observedPaths);
         if (missing.getDependenciesCount() > 0) {

@@ -56,6 +56,11 @@ final class BuildResultSelection {
         attempts.add(run.getCurrentAttempt(task));
         if (isRequested(request, task, number)) {
           addResult(attempts.getLast(), state);
+        } else if (request.getShardCount() == 0) {
+          results
+              .addKnownResultsBuilder()
+              .setTask(task)
+              .addAllDependencies(run.graph().getTask(task).getDependenciesList());
         }
       }
     }

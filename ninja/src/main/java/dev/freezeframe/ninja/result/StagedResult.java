@@ -57,6 +57,16 @@ public record StagedResult(
     return new StagedResult(result, files.getStagingDirectory(), depfileInputs, observations);
   }
 
+  public StagedResult replaceDependencies(List<Integer> dependencies) {
+    return dependencies.equals(result.getDependenciesList())
+        ? this
+        : new StagedResult(
+            result.toBuilder().clearDependencies().addAllDependencies(dependencies).build(),
+            stagingDirectory,
+            depfileInputs,
+            observations);
+  }
+
   static boolean isDiscardedDepfile(FileEntry output, EdgePlan edge) {
     return edge.getDiscardsDepfile() && output.getPath().equals(edge.getDepfile());
   }

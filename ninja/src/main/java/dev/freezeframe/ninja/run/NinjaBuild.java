@@ -29,7 +29,6 @@ import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.ninja.state.HistoryCheck;
 import dev.freezeframe.ninja.state.StateDirectory;
-import dev.freezeframe.ninja.suite.CTestOrder;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.BuildSummary;
 import dev.freezeframe.protocol.Digest;
@@ -310,7 +309,6 @@ public final class NinjaBuild {
     checkManifestCurrent(status);
     if (status.state() == RunState.SUCCEEDED) {
       checkDyndepFiles(run, downloader.listResults());
-      CTestOrder.checkReads(graph, downloader.listResults(), submittedFiles);
       hasUnconfirmedRun =
           hasUnconfirmedRun
               && !new HostFileCheck(

@@ -192,6 +192,14 @@ final class ResultDownloader {
   private void downloadNewResults() throws IOException {
     Download download = downloadResults(createRequest().build());
     resultsByTask.keySet().removeIf(task -> download.results().getSucceededAttempts(task) == 0);
+    for (EdgeResult current : download.results().getKnownResultsList()) {
+      resultsByTask.computeIfPresent(
+          current.getTask(),
+          (_, known) ->
+              new KnownResult(
+                  known.attemptNumber(),
+                  known.staged().replaceDependencies(current.getDependenciesList())));
+    }
     addResults(download);
     latest = download.results();
   }

@@ -243,6 +243,7 @@ final class RunPlanner {
           plan.getSettingsBuilder()
               .setName(workspace.getBuildDirectory())
               .setWorkspace(workspace)
+              .setOrdersUnobservedReads(true)
               .setMaxJobCount(options.maxJobCount());
           return plan;
         });

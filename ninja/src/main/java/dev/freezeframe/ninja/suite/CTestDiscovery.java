@@ -32,10 +32,10 @@ final class CTestDiscovery {
                         .setResponseFileContent(CTestListing.readScript("list-tests.awk")))
                 .addDependencies(plan.getTargetsTask()));
     TaskPlan.Builder independentTest =
-        plan.createTask(
+        plan.createSequentialTask(
             "/", formatCommand("independent", command.formatRunByNumbers(INDEPENDENT_NUMBERS)));
     TaskPlan.Builder constrainedTests =
-        plan.createTask(
+        plan.createSequentialTask(
             " group/",
             formatCommand(
                 "constrained",

@@ -79,12 +79,15 @@ final class CTestTasks {
             .map(test -> "," + test.number())
             .collect(Collectors.joining("", "0,0,0", "\n"));
     if (pattern.length() <= MAX_PATTERN_LENGTH) {
-      return plan.createTask("/" + first.name(), command.formatRunByPattern(pattern));
+      return plan.createSequentialTask("/" + first.name(), command.formatRunByPattern(pattern));
     }
     String numbersFile = "Testing/numbers-" + first.number();
-    return plan.createTask("/" + first.name(), command.formatRunByNumbers(numbersFile))
-        .setEdge(
-            EdgePlan.newBuilder().setResponseFile(numbersFile).setResponseFileContent(numbers));
+    return plan.createSequentialTask("/" + first.name(), command.formatRunByNumbers(numbersFile))
+        .mergeEdge(
+            EdgePlan.newBuilder()
+                .setResponseFile(numbersFile)
+                .setResponseFileContent(numbers)
+                .build());
   }
 
   private static boolean isSerial(CTestCase test) {

@@ -2,6 +2,7 @@ package dev.freezeframe.ninja.suite;
 
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.plan.PlanBuilder;
+import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.Collection;
@@ -40,6 +41,11 @@ final class TestPlan {
   /** {@code suffix} starts with a slash or a space. */
   TaskPlan.Builder createTask(String suffix, String command) {
     return options.createTask(prefix + suffix, command);
+  }
+
+  /** Returns a task that sees the files of the earlier such tasks, as if all ran in order. */
+  TaskPlan.Builder createSequentialTask(String suffix, String command) {
+    return createTask(suffix, command).setEdge(EdgePlan.newBuilder().setIsSequential(true));
   }
 
   TaskPlan.Builder createPhonyTask(String suffix) {

@@ -8,6 +8,8 @@ import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,35 @@ class NinjaRestartIT {
 
     run.runJson("restart", "app", "--command", "name=lib; cp ${name}rary app");
     project.resumeAndAttach(run);
+
+    assertThat(project.resolveOutput("app")).hasContent("version-2");
+  }
+
+  @Test
+  void unobservableNewCommandFollowsTheProducerOfAnOutputThatItDoesNotName() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    project.writeManifest(
+        """
+        build library: sh ../library.c
+          c = cp ../library.c library
+        build app: sh ../main.c
+          c = cp ../main.c app
+        """);
+    project.writeFile("library.c", "version-1");
+    project.writeFile("main.c", "");
+    project.buildTargets();
+    project.writeFile("library.c", "version-2");
+    TestRun run = project.submitPaused();
+
+    try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      run.runJson(
+          "restart",
+          "app",
+          "--command",
+          "bash -c ': </dev/tcp/127.0.0.1/%d' && name=lib && cp ${name}rary app"
+              .formatted(server.getLocalPort()));
+      project.resumeAndAttach(run);
+    }
 
     assertThat(project.resolveOutput("app")).hasContent("version-2");
   }

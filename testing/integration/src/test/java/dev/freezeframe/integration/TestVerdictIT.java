@@ -2,11 +2,21 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.KnownIssue;
+import dev.freezeframe.fixture.Polling;
+import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -184,17 +194,142 @@ class TestVerdictIT {
     assertThat(project.resolveOutput("Testing/Temporary/shared")).exists();
   }
 
+  /** A connection to a loopback socket makes the reads of a task unobservable. */
+  @ParameterizedTest
+  @CsvSource({
+    "cp ../input copy, grep good copy, false",
+    "cp ../input copy, grep good copy, true",
+    "cp ../input copy, (: </dev/tcp/127.0.0.1/PORT) && grep good copy, false",
+    "cp ../input copy, grep good copy && echo good >copy, false",
+    "rm copy, cat copy, false",
+    "rm -r directory, cat directory/file, false",
+    "echo leak >errors.log, test ! -s errors.log, false",
+    "touch directory/core, ! ls directory | grep core, false",
+    "touch core, ! ls | grep core, false",
+    "mkdir reports, test ! -d reports, false",
+    "mkdir reports, mkdir reports, false",
+    "touch ../core, ! ls .. | grep core, false"
+  })
+  void testWithoutDependsSeesTheChangesOfAnEarlierTest(
+      String writer, String reader, boolean isDiscovered) throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      project.writeFile("input", "broken");
+      project.writeFile("empty.cmake", "");
+      configureCmake(
+          "Ninja",
+          "add_test(writer bash -c \"%s\")\nadd_test(reader bash -c \"%s\")\n%s"
+              .formatted(
+                  writer,
+                  reader.replace("PORT", Integer.toString(server.getLocalPort())),
+                  isDiscovered ? INCLUDE_EMPTY_FILE : ""));
+      project.writeFile("build/copy", "good");
+      project.writeFile("build/directory/file", "");
+
+      assertThat(listFailedTests()).containsExactly("ctest/reader");
+    }
+  }
+
   @Test
-  void testWithoutDependsDoesNotPassWithTheFileOfAnEarlierRun() throws IOException {
-    project.writeFile("input", "broken");
-    configureCmake("Ninja", "add_test(copy cp ../input copy)\nadd_test(verify grep good copy)");
-    project.writeFile("build/copy", "good");
+  void writersOfOneFileKeepTheirOrderIfTheFirstFinishesLast() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    Path script = project.writeFile("wait.sh", probe.createCommand("write_heartbeats_until end"));
+    configureCmake(
+        "Ninja",
+        """
+        add_test(first sh -c "sh %s && echo first >>order")
+        add_test(second sh -c "echo second >>order")
+        """
+            .formatted(script));
+    JsonNode submitted = project.runNinja("--test", "--detach").expectSuccess().parseJson();
+    TestRun run = new TestRun(cluster, submitted.path("run").asText());
+    run.waitForTaskState("ctest/second", "succeeded");
 
-    CommandResult first = project.runNinja("--test");
+    probe.openGate("end");
+    project.runNinja("--attach", run.id()).expectSuccess();
 
-    assertThat(first.exitCode()).isNotZero();
-    assertThat(first.stdout() + first.stderr()).contains("ctest/copy", "DEPENDS");
-    assertThat(listFailedTests()).containsExactly("ctest/verify");
+    assertThat(project.resolveOutput("order")).hasContent("first\nsecond");
+  }
+
+  @Test
+  void repeatedTestDoesNotSeeAFileThatASlowEarlierTestRemoves() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    Path script = project.writeFile("wait.sh", probe.createCommand("write_heartbeats_until end"));
+    configureCmake(
+        "Ninja",
+        """
+        add_test(acquire touch lock)
+        add_test(release sh -c "sh %s && rm -f lock")
+        add_test(check test ! -e lock)
+        """
+            .formatted(script));
+    JsonNode submitted = project.runNinja("--test", "--detach").expectSuccess().parseJson();
+    TestRun run = new TestRun(cluster, submitted.path("run").asText());
+    run.waitForTaskState("ctest/acquire", "succeeded");
+    run.waitForTaskState("ctest/check", "succeeded");
+
+    probe.openGate("end");
+    project.runNinja("--attach", run.id()).expectSuccess();
+
+    assertThat(project.resolveOutput("lock")).doesNotExist();
+  }
+
+  @Test
+  void resultThatGainsADependencyAfterItsDownloadIsWrittenAfterIt() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    Path script = project.writeFile("wait.sh", probe.createCommand("write_heartbeats_until end"));
+    configureCmake(
+        "Ninja",
+        """
+        add_test(slow sh %s)
+        add_test(first sh -c "echo first >shared")
+        add_test(second sh -c "echo second >shared")
+        set_tests_properties(first PROPERTIES DEPENDS slow)
+        """
+            .formatted(script));
+    var build = CompletableFuture.supplyAsync(() -> project.runNinja("--test"));
+    Path stagingDirectory = project.resolveOutput(".freezeframe-ninja/staging");
+    Polling.waitUntil(
+        "the client has downloaded the output of ctest/second",
+        () ->
+            Files.isDirectory(stagingDirectory)
+                && LocalFiles.listChildren(stagingDirectory).stream()
+                    .anyMatch(file -> file.toFile().length() == "second\n".length()));
+
+    probe.openGate("end");
+    build.join().expectSuccess();
+
+    assertThat(project.resolveOutput("shared")).hasContent("second");
+  }
+
+  @Test
+  void testsThatShareAFileAreOrderedAroundAFailedOne() throws IOException {
+    configureCmake(
+        "Ninja",
+        """
+        add_test(first sh -c "echo first >>order")
+        add_test(failing false)
+        add_test(second sh -c "echo second >>order")
+        add_test(third sh -c "echo third >>order")
+        """);
+
+    assertThat(listFailedTests()).containsExactly("ctest/failing");
+    assertThat(project.resolveOutput("order")).hasContent("first\nsecond\nthird");
+  }
+
+  @Test
+  @KnownIssue("grouped-test-misses-file-of-earlier-test")
+  void testWithAFixtureSeesTheFileOfATestThatFollowsTheSetup() throws IOException {
+    configureCmake(
+        "Ninja",
+        """
+        add_test(setup true)
+        add_test(writer touch errors.log)
+        add_test(reader test ! -e errors.log)
+        set_tests_properties(setup PROPERTIES FIXTURES_SETUP database)
+        set_tests_properties(reader PROPERTIES FIXTURES_REQUIRED database)
+        """);
+
+    assertThat(project.runNinja("--test").exitCode()).isOne();
   }
 
   @Test
