@@ -14,7 +14,7 @@ A shortage still goes unnoticed if it begins and ends between two checks, the co
 
 - `fallocate` in a process without this worker's filter: a workflow task without `cache`, another program, a task of another worker on the same
   file system, a command of `exec`, 32-bit code, io_uring, a task that runs unobserved, or any task of a worker without namespaces;
-- a `fallocate` of more than the whole disk, which is ignored;
+- a `fallocate` of more than the whole disk, which is ignored, or concurrent calls of which each fits alone, which only speed up the checks;
 - direct I/O, writes to a data directory on tmpfs, or the creation of empty files, while a check is late; or
 - a quota, which the free space does not show.
 

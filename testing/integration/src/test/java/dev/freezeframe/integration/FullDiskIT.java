@@ -177,6 +177,33 @@ class FullDiskIT {
     }
   }
 
+  @Test
+  void deletedAllocationCountsTowardNoShortage(@TempDir Path backingDirectory) throws IOException {
+    try (TestCluster target = new TestCluster("--coordinators", 1, "--workers", 1).start();
+        var _ = mountExt4Disk(target, backingDirectory)) {
+      TaskProbe targetProbe = target.createProbe();
+      TestWorkflow workflow = target.createWorkflow();
+      // It fails, since the observations of a success need a second machine.
+      workflow
+          .addTask(
+              "task",
+              targetProbe.createCommand(
+                  """
+                  python3 -c 'import os, subprocess
+                  for _ in range(10):
+                      with open("first", "w") as file:
+                          os.posix_fallocate(file.fileno(), 0, 65 << 20)
+                      os.unlink("first")
+                      subprocess.run("sync -f .; fallocate -l 65M second; rm second; sync -f .", shell=True)'
+                  exit 1
+                  """))
+          .cache();
+
+      // Writes of other tests to other disks can cause a retry, but not the limit of eleven.
+      assertThat(workflow.submit().waitUntilFailed().toString()).doesNotContain("disk is full");
+    }
+  }
+
   /** The machine's count of written pages shows what a stalled worker's checks have missed. */
   @Test
   void retriesASuccessThatFilledTheDiskWhileTheWorkerWasStalled(@TempDir Path backingDirectory)

@@ -84,8 +84,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.diskUser = new DiskUser(attempt, this::listWrittenPaths, endpoint::isAwaitingMessage);
     this.allocations =
         new AllocationObserver(
-            (threadId, file, sizeBytes) ->
-                storage.getDiskMonitor().announceAllocation(diskUser, threadId, file, sizeBytes));
+            (file, sizeBytes) ->
+                storage.getDiskMonitor().announceAllocation(diskUser, file, sizeBytes));
   }
 
   DiskUser getDiskUser() {

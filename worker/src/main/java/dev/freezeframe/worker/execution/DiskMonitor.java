@@ -8,6 +8,7 @@ import dev.freezeframe.worker.observation.AllocationObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -52,12 +53,14 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   /** What a free inode counts as, so that one set of thresholds serves both resources. */
   private static final long INODE_BYTES = 64 << 10;
 
+  /** The worker does not learn when an announced allocation has executed. */
+  private static final Duration PROJECTION_LIFETIME = Duration.ofSeconds(1);
+
   private final StoreSpace space;
   private final Path directory;
   private final DiskContention contention = new DiskContention(this, DiskContention.WAIT_TIMEOUT);
   private final BackgroundLoop loop =
       new BackgroundLoop(Thread.ofVirtual().name("disk-monitor"), this::checkSpace);
-  private final PendingAllocations allocations = new PendingAllocations();
   private final DiskWrites writes = new DiskWrites();
   private final boolean countsWrites;
   private final Semaphore checkRequests = new Semaphore(0);
@@ -66,9 +69,13 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   private Level level = Level.SUFFICIENT;
   private long lastFreeBytes;
 
-  /** What was free at the last check, less what announced calls may take. */
-  private volatile long unclaimedBytes = Long.MAX_VALUE;
+  /** Unlike {@link #lastFreeBytes}, it ignores inodes. */
+  private long lastFreeBlockBytes = Long.MAX_VALUE;
 
+  /** The least space that a recently announced allocation would leave. It only speeds up checks. */
+  private long projectedFreeBytes = Long.MAX_VALUE;
+
+  private long projectionNanos = System.nanoTime();
   private long lastCheckNanos = System.nanoTime();
   private volatile long minFileBytes;
   private volatile long lastNearlyFullNanos = System.nanoTime();
@@ -106,7 +113,7 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     long checkNanos = System.nanoTime();
     long writtenBytes = countsWrites ? writes.measureNewBytes() : 0;
     // Inodes are no part of it, since writes to an open file take none.
-    boolean mayHaveFilled = writtenBytes > 0 && unclaimedBytes - writtenBytes < FULL_DISK_BYTES;
+    boolean mayHaveFilled = writtenBytes > 0 && lastFreeBlockBytes - writtenBytes < FULL_DISK_BYTES;
     FileSystemSpace free = FileSystemSpace.measureSpace(directory);
     boolean lacksInodes = free.freeInodeCount() < free.freeBytes() / INODE_BYTES;
     long freeBytes = lacksInodes ? free.freeInodeCount() * INODE_BYTES : free.freeBytes();
@@ -129,7 +136,10 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     if (mayHaveFilled) {
       recordUnseenShortage(lastCheckNanos);
     }
-    unclaimedBytes = free.freeBytes() - allocations.countClaimedBytes(free.freeBytes());
+    if (checkNanos - projectionNanos > PROJECTION_LIFETIME.toNanos()) {
+      projectedFreeBytes = Long.MAX_VALUE;
+    }
+    lastFreeBlockBytes = free.freeBytes();
     lastFreeBytes = freeBytes;
     lastCheckNanos = checkNanos;
     return freeBytes;
@@ -139,7 +149,7 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
    * Must precede a {@code fallocate} of {@code user}. See {@link AllocationObserver.Listener}. It
    * blocks for as long as the file system of {@code file} does.
    */
-  void announceAllocation(DiskUser user, int threadId, Path file, long sizeBytes) {
+  void announceAllocation(DiskUser user, Path file, long sizeBytes) {
     // An overlay has a device of its own, but the size of its upper file system. The link of a
     // process that forbids inspection cannot be followed, so its file may be anywhere.
     long capacityBytes = file.toFile().getTotalSpace();
@@ -148,21 +158,21 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     if (sizeBytes > 0
         && sizeBytes <= diskBytes
         && (capacityBytes == diskBytes || !Files.exists(file))) {
-      recordAllocation(user, threadId, sizeBytes);
+      recordAllocation(user, sizeBytes);
     }
   }
 
-  private synchronized void recordAllocation(DiskUser user, int threadId, long sizeBytes) {
+  private synchronized void recordAllocation(DiskUser user, long sizeBytes) {
     measureFreeBytes();
-    long freeBytes = FileSystemSpace.measureSpace(directory).freeBytes();
-    allocations.addAllocation(threadId, sizeBytes, freeBytes);
-    unclaimedBytes = freeBytes - allocations.countClaimedBytes(freeBytes);
-    if (isAboutToFill(unclaimedBytes, sizeBytes)) {
+    long freeBytes = lastFreeBlockBytes;
+    if (isAboutToFill(freeBytes - sizeBytes, sizeBytes)) {
       // The file may be gone before anything measures it.
       user.recordUsage(Math.min(sizeBytes, freeBytes), 0, user.attempt);
       recordUnseenShortage(System.nanoTime());
     }
-    if (getCheckIntervalMs(freeBytes) < MAX_CHECK_INTERVAL_MS) {
+    if (getCheckIntervalMs(freeBytes - sizeBytes) < getCheckIntervalMs(Long.MAX_VALUE)) {
+      projectedFreeBytes = freeBytes - sizeBytes;
+      projectionNanos = System.nanoTime();
       checkRequests.release();
     }
   }
@@ -210,9 +220,9 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     }
   }
 
-  private long getCheckIntervalMs(long freeBytes) {
+  private synchronized long getCheckIntervalMs(long freeBytes) {
     return Math.clamp(
-        (Math.min(freeBytes, unclaimedBytes) - NEARLY_FULL_DISK_BYTES) / MAX_WRITE_BYTES_PER_MS,
+        (Math.min(freeBytes, projectedFreeBytes) - NEARLY_FULL_DISK_BYTES) / MAX_WRITE_BYTES_PER_MS,
         MIN_CHECK_INTERVAL_MS,
         MAX_CHECK_INTERVAL_MS);
   }

@@ -13,8 +13,8 @@ import java.util.List;
 public final class AllocationObserver {
   /** Runs while the caller waits. */
   public interface Listener {
-    /** The thread is about to add up to {@code sizeBytes} to the file at the procfs link. */
-    void onAllocation(int threadId, Path file, long sizeBytes);
+    /** A thread is about to add up to {@code sizeBytes} to the file at the procfs link. */
+    void onAllocation(Path file, long sizeBytes);
   }
 
   /** No flag, ZERO_RANGE, UNSHARE_RANGE or WRITE_ZEROES, each with and without KEEP_SIZE. */
@@ -44,6 +44,6 @@ public final class AllocationObserver {
     // A program that grows a file often names the part that it has allocated before, too.
     long missingBytes =
         new FileStatusReader().findMissingBytes(file, offset + length).orElse(length);
-    allocationListener.onAllocation(listener.getThreadId(), file, Math.min(length, missingBytes));
+    allocationListener.onAllocation(file, Math.min(length, missingBytes));
   }
 }
