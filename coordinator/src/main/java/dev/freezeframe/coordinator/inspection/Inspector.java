@@ -13,6 +13,7 @@ import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.inspection.MessageFetcher.PageSize;
 import dev.freezeframe.coordinator.inspection.PartFetcher.Detail;
+import dev.freezeframe.coordinator.reuse.BundleReader;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
@@ -55,10 +56,17 @@ public final class Inspector implements MessageRangeFinder {
   record MessageQuery(
       String sender, String receiver, long afterSequence, int limit, OptionalLong expectedEpoch) {}
 
+  /** Creates a reader for the workers that the cluster has now. */
+  public interface BundleReaderFactory {
+    BundleReader createBundleReader() throws InterruptedException;
+  }
+
   private final CoordinatorService service;
   private final RpcClient rpc;
+  private final BundleReaderFactory readers;
 
-  public Inspector(CoordinatorService service, RpcClient rpc) {
+  public Inspector(CoordinatorService service, RpcClient rpc, BundleReaderFactory readers) {
+    this.readers = readers;
     this.service = service;
     this.rpc = rpc;
   }
@@ -128,7 +136,7 @@ public final class Inspector implements MessageRangeFinder {
       RunCut newTable = readTaskTable(runId);
       cut = newTable.findEndpoint(task).isPresent() ? newTable : cut;
     }
-    return new TaskInspections(cut).describeTask(task);
+    return new TaskInspections(cut, readers.createBundleReader()).describeTask(task);
   }
 
   /** Lists the channels of the named task, or all channels of the run. */
@@ -196,7 +204,7 @@ public final class Inspector implements MessageRangeFinder {
       JsonGenerator json = Json.getMapper().createGenerator(output);
       json.disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
       SnapshotWriter writer = new SnapshotWriter(cut, new MessageFetcher(rpc, workers, cut), json);
-      writer.writeBody(tasks);
+      writer.writeBody(tasks, readers.createBundleReader());
       checkEpochIsCurrent(cut);
       writer.writeEnd();
       json.close();

@@ -28,6 +28,8 @@ record RunCut(
     Map<Integer, FetchedPart> parts,
     Map<Integer, MissingAttempt.Reason> missingReasons,
     Set<Integer> lostTasks) {
+  static final String PART_UNREADABLE = "part_unreadable";
+
   /** A part and the worker that supplied it, which holds either the attempt or its backup. */
   record FetchedPart(CutPart part, WorkerAddress source) {}
 
@@ -74,6 +76,6 @@ record RunCut(
 
   private String getUnavailabilityReason(int task) {
     MissingAttempt.Reason reason = missingReasons.get(task);
-    return reason == null ? "part_unreadable" : Json.formatEnum(reason);
+    return reason == null ? PART_UNREADABLE : Json.formatEnum(reason);
   }
 }

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.inspection.MessageInfo;
 import dev.freezeframe.api.inspection.MessagePage;
+import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.inspection.UnavailablePart;
 import dev.freezeframe.coordinator.inspection.MessageFetcher.PageSize;
+import dev.freezeframe.coordinator.reuse.BundleReader;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -36,14 +38,18 @@ final class SnapshotWriter {
   }
 
   /** Writes all of the document except its end, which {@link #writeEnd} adds. */
-  void writeBody(Set<Integer> tasks) throws IOException {
+  void writeBody(Set<Integer> tasks, BundleReader bundles) throws IOException {
     unavailable.addAll(cut.listUnavailableParts(tasks));
     json.writeStartObject();
     json.writeNumberField("epoch", cut.getEpoch().value());
     json.writeArrayFieldStart("tasks");
-    TaskInspections inspections = new TaskInspections(cut);
+    TaskInspections inspections = new TaskInspections(cut, bundles);
     for (int task : tasks) {
-      json.writeObject(inspections.describeTask(task));
+      TaskInspection inspection = inspections.describeTask(task);
+      if (!inspection.complete() && cut.findEndpoint(task).isPresent()) {
+        unavailable.add(cut.describeUnavailablePart(task, RunCut.PART_UNREADABLE));
+      }
+      json.writeObject(inspection);
     }
     json.writeEndArray();
     json.writeArrayFieldStart("channels");

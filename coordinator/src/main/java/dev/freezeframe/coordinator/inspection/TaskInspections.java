@@ -3,12 +3,14 @@ package dev.freezeframe.coordinator.inspection;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.protobuf.ByteString;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.inspection.TaskInspection.Handle;
 import dev.freezeframe.api.inspection.TaskInspection.ProcessInfo;
 import dev.freezeframe.coordinator.inspection.RunCut.FetchedPart;
 import dev.freezeframe.coordinator.reuse.ArtifactIndex;
+import dev.freezeframe.coordinator.reuse.BundleReader;
 import dev.freezeframe.coordinator.reuse.SavedEntry;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.ArtifactInput;
@@ -22,6 +24,7 @@ import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskProcess;
 import dev.freezeframe.protocol.TaskState;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,11 +38,13 @@ import org.jspecify.annotations.Nullable;
 /** Describes the tasks of a cut. */
 final class TaskInspections {
   private final RunCut cut;
+  private final BundleReader bundles;
   private final ArtifactIndex artifacts;
   private final Map<String, FileEntry> sourceOverrides = new HashMap<>();
 
-  TaskInspections(RunCut cut) {
+  TaskInspections(RunCut cut, BundleReader bundles) {
     this.cut = cut;
+    this.bundles = bundles;
     this.artifacts = new ArtifactIndex(cut.run());
     cut.run()
         .header()
@@ -53,7 +58,9 @@ final class TaskInspections {
     AttemptState attempt = state.getCurrent();
     Optional<CutPart> part = cut.findPart(task).map(FetchedPart::part);
     CutPart values = part.orElse(CutPart.getDefaultInstance());
-    EndpointState endpoint = cut.findEndpoint(task).orElse(EndpointState.getDefaultInstance());
+    Optional<EndpointState> found =
+        cut.findEndpoint(task).flatMap(saved -> loadVariables(attempt, saved));
+    EndpointState endpoint = found.orElse(EndpointState.getDefaultInstance());
     Map<String, String> environment = new TreeMap<>(plan.getEnvironmentMap());
     environment.putAll(state.getOverride().getEnvironmentMap());
     return new TaskInspection(
@@ -67,7 +74,7 @@ final class TaskInspections {
         attempt.hasWorker() ? attempt.getWorker().getWorker() : null,
         cut.getEpoch().value(),
         RunCut.isLive(cut.run()) || (part.isPresent() && !values.hasEpoch()),
-        cut.findEndpoint(task).isPresent(),
+        found.isPresent(),
         findStage(state, part).map(Json::formatEnum).orElse(null),
         state.getOverride().hasCommand() ? state.getOverride().getCommand() : plan.getCommand(),
         environment,
@@ -80,6 +87,22 @@ final class TaskInspections {
             endpoint.getOutboundList(), OutboundState::getReceiver, OutboundState::getSentCount),
         countMessages(
             endpoint.getInboundList(), InboundState::getSender, InboundState::getReceivedCount));
+  }
+
+  /** Returns nothing if the variables are in a blob that no holder serves. */
+  private Optional<EndpointState> loadVariables(AttemptState attempt, EndpointState endpoint) {
+    if (!endpoint.hasVariablesBlob()) {
+      return Optional.of(endpoint);
+    }
+    try {
+      ByteString variables =
+          bundles
+              .openBundle(attempt.getResult().getSaved())
+              .readContent(endpoint.getVariablesBlob());
+      return Optional.of(endpoint.toBuilder().mergeFrom(variables).build());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   private static Optional<CutPart.Stage> findStage(TaskState state, Optional<CutPart> part) {

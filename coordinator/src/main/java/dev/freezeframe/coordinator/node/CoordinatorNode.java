@@ -106,7 +106,9 @@ public final class CoordinatorNode implements AutoCloseable {
     IsolationMonitor.start(coordinator, transport, config.cluster().timeouts().leaseDuration())
         .forEach(services::push);
 
-    Inspector inspector = new Inspector(service, transport.getRpcClient());
+    Inspector inspector =
+        new Inspector(
+            service, transport.getRpcClient(), storage.getSourceUploads()::createBundleReader);
     transport
         .getRpcServer()
         .registerMethod(CutMethods.GET_RUN_EPOCHS, (_, _) -> inspector.getRunEpochs());

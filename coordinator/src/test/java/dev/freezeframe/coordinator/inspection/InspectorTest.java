@@ -74,7 +74,15 @@ class InspectorTest {
   private final Set<WorkerId> failingWorkers = new HashSet<>();
   private final Set<String> workersWithBrokenConnection = ConcurrentHashMap.newKeySet();
   private final AtomicLong epoch = new AtomicLong(2);
-  private final Inspector inspector = new Inspector(createService(), new FakeWorkers());
+  private final Inspector inspector =
+      new Inspector(
+          createService(),
+          new FakeWorkers(),
+          () ->
+              _ ->
+                  (_, _) -> {
+                    throw new IOException("no blob is saved");
+                  });
   private volatile RunHeader.State stateWithoutMissingTasks = RunHeader.State.FROZEN;
   private volatile Runnable onWorkerCalled = () -> {};
 

@@ -1,5 +1,6 @@
 package dev.freezeframe.integration;
 
+import dev.freezeframe.fixture.TestRun;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.KnownIssue;
@@ -16,7 +17,6 @@ class VariableMemoryIT {
           .withEnvironment("FREEZEFRAME_JAVA_OPTIONS", "-Xms256m -Xmx256m");
 
   @Test
-  @KnownIssue("variables-exhaust-coordinator-heap")
   void coordinatorSurvivesARunWhoseVariablesExceedItsHeap() {
     TestWorkflow workflow = cluster.createWorkflow();
     for (int index = 0; index < 80; index++) {
@@ -26,8 +26,11 @@ class VariableMemoryIT {
     }
     ProcessHandle coordinator = cluster.getProcess("coordinator-1");
 
-    workflow.submit().runCommand("wait", "--timeout", "60s");
+    TestRun run = workflow.submit();
+    run.runCommand("wait", "--timeout", "10m").expectSuccess();
 
     assertThat(coordinator.isAlive()).as("the coordinator is alive").isTrue();
+    assertThat(run.runJson("inspect", "task0").path("variables").path("table").asText().length())
+        .isEqualTo(4_000_000);
   }
 }

@@ -33,6 +33,9 @@ final class ResultSaver {
   /** A result must fit in one Raft entry, which travels in a frame of 64 MiB. */
   private static final int MAX_OUTPUT_LIST_MIB = 32;
 
+  /** Every replica holds a result in memory, so larger variables are saved as a blob. */
+  private static final int MAX_INLINE_VARIABLE_BYTES = 16 << 10;
+
   private final AttemptId attempt;
   private final BundleSaver saver;
   private final TaskLog log;
@@ -95,6 +98,7 @@ final class ResultSaver {
     if (outputs.isEmpty()
         && log.getSizeBytes() == 0
         && endpoint.logFiles().isEmpty()
+        && findLargeVariables().isEmpty()
         && observations.filter(ObservationSet::hasBlob).isEmpty()) {
       return createResult(termination).setEndpoint(endpoint.state()).build();
     }
@@ -159,8 +163,19 @@ final class ResultSaver {
         bundle.addBlobs(channel.getLog());
       }
     }
+    Optional<EndpointState> variables = findLargeVariables();
+    if (variables.isPresent()) {
+      state.clearVariables().setVariablesBlob(sink.addContent(variables.get().toByteString()));
+      bundle.addBlobs(state.getVariablesBlob());
+    }
     result.setEndpoint(state);
     return bundle.build();
+  }
+
+  private Optional<EndpointState> findLargeVariables() {
+    return Optional.of(
+            EndpointState.newBuilder().putAllVariables(endpoint.state().getVariablesMap()).build())
+        .filter(variables -> variables.getSerializedSize() > MAX_INLINE_VARIABLE_BYTES);
   }
 
   private static void checkOutputListSize(Bundle bundle) throws InvalidTreeException {
