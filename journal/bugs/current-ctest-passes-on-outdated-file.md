@@ -15,3 +15,6 @@ earlier test had yet to remove, so a test is now checked only after all earlier 
 
 **Cost.** One more verdict for each test, and 8 bytes of state for each observed path in the uploaded directories. A test that is
 concerned runs twice, and such repetitions run in order.
+
+Comparing each reader with every earlier test took 13.3 s in one record, for 10,000 tests that each write a file and whose first ends last.
+With one index of the changed paths for each pass it takes 0.56 s. Both figures are single runs of the state machine alone, on a loaded machine.

@@ -8,9 +8,11 @@ import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskState;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -48,11 +50,11 @@ public final class InferredOrder {
     orderSequence(run, task, cluster);
     if (isUnobservedOverride(run, task)) {
       IntStream others = IntStream.range(0, run.getGraph().getTaskCount());
-      addDependencies(run, task, findWriters(run, task, others), cluster);
+      addDependencies(run, task, findWriters(run, others), cluster);
     }
     for (int reader : run.getTasksWithReadPaths().toArray()) {
       if (isUnobservedOverride(run, reader)) {
-        addDependencies(run, reader, findWriters(run, reader, IntStream.of(task)), cluster);
+        addDependencies(run, reader, findWriters(run, IntStream.of(task)), cluster);
       }
     }
   }
@@ -67,21 +69,33 @@ public final class InferredOrder {
       return;
     }
     BitSet blocked = run.getBlockedTasks();
+    int[] sequence =
+        IntStream.range(0, run.getGraph().getTaskCount())
+            .filter(other -> isSequential(run, other) && !blocked.get(other))
+            .toArray();
+    if (IntStream.of(sequence).anyMatch(other -> other < task && !hasSucceeded(run, other))) {
+      return;
+    }
     BitSet earlier = new BitSet();
-    for (int reader = 0; reader < run.getGraph().getTaskCount(); reader++) {
-      if (!isSequential(run, reader) || blocked.get(reader)) {
-        continue;
-      }
+    Map<Long, List<Integer>> writersByPathId = new HashMap<>();
+    for (int reader : sequence) {
       if (reader >= task && hasSucceeded(run, reader)) {
         BitSet writers = run.findOverlappingWriters(reader);
         writers.and(earlier);
-        writers.or(findWriters(run, reader, earlier.stream()));
+        for (long pathId : run.getTask(reader).getCurrent().getReadPathIdsList()) {
+          writersByPathId.getOrDefault(pathId, List.of()).forEach(writers::set);
+        }
         addDependencies(run, reader, writers, cluster);
       }
       if (!hasSucceeded(run, reader)) {
         return;
       }
-      earlier.set(reader, !listChanges(run, reader).isEmpty());
+      earlier.set(reader);
+      for (String path : listChangedPaths(run, reader)) {
+        for (long pathId : listMatchingIds(path)) {
+          writersByPathId.computeIfAbsent(pathId, _ -> new ArrayList<>()).add(reader);
+        }
+      }
     }
   }
 
@@ -103,43 +117,48 @@ public final class InferredOrder {
         && run.getTask(task).getCurrent().getReadPathIdsList().equals(UNKNOWN_READS);
   }
 
-  /** Returns the succeeded {@code candidates} that have changed what {@code reader} has read. */
-  private static BitSet findWriters(Run run, int reader, IntStream candidates) {
-    List<Long> pathIds = run.getTask(reader).getCurrent().getReadPathIdsList();
-    List<String> scratchGlobs =
-        run.getGraph().getPlan().getSettings().getWorkspace().getScratchGlobsList();
+  /** Returns the succeeded {@code candidates} that have changed a path. */
+  private static BitSet findWriters(Run run, IntStream candidates) {
     BitSet writers = new BitSet();
     candidates
-        .filter(other -> other != reader && hasSucceeded(run, other))
-        .filter(
-            other ->
-                listChanges(run, other).stream()
-                    .anyMatch(change -> isRelevant(change, pathIds, scratchGlobs)))
+        .filter(other -> hasSucceeded(run, other) && !listChangedPaths(run, other).isEmpty())
         .forEach(writers::set);
     return writers;
   }
 
-  /** Each test creates the directories of its runner's logs, so those order none. */
-  private static boolean isRelevant(
-      FileEntry change, List<Long> pathIds, List<String> scratchGlobs) {
-    String path = change.getPath();
-    if (change.hasDirectory()
-        && (!change.getCreated()
-            || scratchGlobs.stream().anyMatch(glob -> glob.startsWith(path + "/")))) {
-      return false;
+  /** Each test creates the directories of its runner's logs, so those are left out. */
+  private static List<String> listChangedPaths(Run run, int task) {
+    List<String> scratchGlobs =
+        run.getGraph().getPlan().getSettings().getWorkspace().getScratchGlobsList();
+    List<String> paths = new ArrayList<>();
+    for (FileEntry change :
+        run.getTask(task).getCurrent().getResult().getSaved().getBundle().getEntriesList()) {
+      String path = change.getPath();
+      if (!change.hasDirectory()
+          || (change.getCreated()
+              && scratchGlobs.stream().noneMatch(glob -> glob.startsWith(path + "/")))) {
+        paths.add(path);
+      }
     }
+    return paths;
+  }
+
+  /** Returns the read path IDs that a change of {@code path} concerns. */
+  private static List<Long> listMatchingIds(String path) {
     int separatorIndex = path.lastIndexOf('/');
     String parent = separatorIndex < 0 ? "." : path.substring(0, separatorIndex);
-    return pathIds.equals(UNKNOWN_READS)
-        || Collections.binarySearch(pathIds, ReadConflicts.computePathId(path)) >= 0
-        || Collections.binarySearch(pathIds, computeListingId(parent)) >= 0;
+    return List.of(
+        ReadConflicts.computePathId(path), computeListingId(parent), UNKNOWN_READS.getFirst());
   }
 
   private static void addDependencies(Run run, int reader, BitSet writers, ClusterState cluster) {
+    TaskGraph graph = run.getGraph();
+    // These are the usual writers, and excluding them needs no walk of the graph.
+    writers.clear(reader);
+    graph.getTask(reader).getDependenciesList().forEach(writers::clear);
     if (writers.isEmpty()) {
       return;
     }
-    TaskGraph graph = run.getGraph();
     writers.andNot(GraphChanges.findOrderedTasks(graph, reader));
     // Depending on the last of a chain is enough, and keeps the number of edges linear.
     writers.andNot(graph.findAncestors(writers.stream()));
@@ -150,9 +169,5 @@ public final class InferredOrder {
       WriteConflicts.revokeOpposingOrder(run, reader, added);
       run.replaceGraph(GraphChanges.addInputs(run.getGraph(), reader, added));
     }
-  }
-
-  private static List<FileEntry> listChanges(Run run, int task) {
-    return run.getTask(task).getCurrent().getResult().getSaved().getBundle().getEntriesList();
   }
 }
