@@ -111,7 +111,6 @@ export function registerCommandTests() {
     await getSection(page, "Inputs").getByRole("link", { name: "library" }).click();
     await page.getByRole("heading", { name: "library" }).waitFor();
     await getButton(page, "Resume").click();
-    // The resume moves the task table, and a click during that move can be lost.
     await waitForRunState(page, "running");
     await getSection(page, "Task map").getByText("3 succeeded").waitFor();
     const taskPanel = await selectTask(page, "check");

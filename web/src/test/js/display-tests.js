@@ -28,6 +28,25 @@ async function pageBackwards(scope, total) {
 }
 
 export function registerDisplayTests() {
+  test("a click selects its task although the run is resumed before the release", async () => {
+    const run = await cluster.submitWorkflow(createTasks("idle", 2, IDLE_TASK), {}, "--paused");
+    const page = await openRun(run);
+    await waitForRunState(page, "frozen");
+    await page.getByRole("tabpanel").getByRole("link", { name: "idle0" }).hover();
+
+    await page.mouse.down();
+    await callApi(`runs/${run}/resume`, {});
+    // The page requests a status only after it has processed the previous one.
+    for (let count = 0; count < 3; count++) {
+      await page.waitForRequest((request) => new URL(request.url()).pathname.endsWith(run));
+    }
+    await page.mouse.up();
+
+    await page.getByRole("heading", { name: "idle0" }).waitFor();
+    await waitForRunState(page, "running");
+    await cluster.runCommand("cancel", run);
+  });
+
   test("a log has colors and carriage returns, and stays still while it is read", async () => {
     const run = await cluster.submitWorkflow({
       compile: {

@@ -1,3 +1,4 @@
+import { runAfterClick } from "./clicks.js";
 import { createBox, updateChildren } from "./dom.js";
 import { createErrorText } from "./format.js";
 
@@ -40,10 +41,11 @@ export class LivePanel {
       failed = true;
       return [createErrorText(error)];
     });
+    const endTimeMs = performance.now();
+    await new Promise((resolve) => runAfterClick(() => resolve(undefined)));
     if (!signal.aborted) {
       this.failed = failed;
       updateChildren(this.element, ...content);
-      const endTimeMs = performance.now();
       this.#nextLoadTimeMs =
         endTimeMs + Math.max(this.#minIntervalMs, IDLE_FACTOR * (endTimeMs - startTimeMs));
       this.#loading = false;

@@ -1,5 +1,6 @@
 // The list of runs, newest first, and its filter.
 import { formatUrl, requestJson } from "./api.js";
+import { runAfterClick } from "./clicks.js";
 import { createBox, createElement, createNote, updateChildren } from "./dom.js";
 import {
   createErrorText,
@@ -43,8 +44,10 @@ export function createRunList(onLoad) {
 
   async function loadRuns() {
     runs = (await requestJson(formatUrl("runs"))).runs.toReversed();
-    setOutdated(false);
-    renderList();
+    runAfterClick(() => {
+      setOutdated(false);
+      renderList();
+    });
     onLoad(runs[0]);
   }
 
@@ -59,7 +62,7 @@ export function createRunList(onLoad) {
   addEventListener("hashchange", renderList);
   pollUntilAborted(
     loadRuns,
-    () => setOutdated(true),
+    () => runAfterClick(() => setOutdated(true)),
     POLL_INTERVAL_MS,
     new AbortController().signal,
   );

@@ -1,4 +1,5 @@
 import { ConnectionError, formatUrl, requestJson } from "./api.js";
+import { runAfterClick } from "./clicks.js";
 import { describeEpoch } from "./epoch-text.js";
 import { LivePanel } from "./live-panel.js";
 import { showNotice } from "./notices.js";
@@ -96,14 +97,16 @@ export class RunSession {
     // Replies can overtake each other.
     if (statusNumber > this.#appliedStatusNumber) {
       this.#appliedStatusNumber = statusNumber;
-      this.#setStatus(status);
+      runAfterClick(() => this.#setStatus(status));
     }
   }
 
   /** @param {string} message */
   setConnectionError(message) {
-    this.connectionError = message;
-    this.#notifyListeners("none");
+    runAfterClick(() => {
+      this.connectionError = message;
+      this.#notifyListeners("none");
+    });
   }
 
   /** @param {string} resource @param {import("./api.js").Query} [query] */
