@@ -7,6 +7,6 @@
 - **Fix:** The default is `namespaces`, so such a worker refuses to start and names the option. The tester's script passes `--sandbox none`
   itself and still shows the leak, which remains for that explicit setting: file modes cannot separate two processes of one user, and
   Landlock can only allow paths, so hiding a directory would also hide every file that is later created in one of its ancestors, such as
-  `/tmp`. That was reasoned, not tried.
+  `/tmp`. See [the attempt](task-without-namespaces-reads-credentials.md).
 - **Test:** `NodePropertiesTest#workerRequiresNamespacesByDefault`.
 - **Cost:** A worker in a container without namespaces needs `--sandbox none`.

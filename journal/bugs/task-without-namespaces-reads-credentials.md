@@ -3,10 +3,10 @@
 - **Found by:** A model tester.
 - **Symptom:** With `--sandbox none`, a task read its worker's private key and the tokens beside it.
 - **Cause:** Only mounts hid these files, and the task runs as the worker's user.
-- **Fix:** Narrowed, and still open. Landlock protects each path above which the worker's user can write to no directory, which includes the layout of
-  the systemd unit. Landlock has no rule that denies, so the worker permits every other entry of those directories.
-- **What remains:** Root, a directory below `/tmp` or a home directory, older kernels, and `exec`. In a writable ancestor a task could not read a file
-  that it has just created, such as a compiler's in `/tmp`. Refusing to start would break the temporary cluster and `local start --sandbox none` on
-  every machine without namespaces. A restricted debugger could not attach to a task.
-- **Test:** `SecretsIT#tasksOfADeployedWorkerWithoutNamespacesReadNoKey`. `#tasksWithoutNamespacesReadNoKey` is expected to fail.
-- **Cost:** Restricted tasks cannot use `sudo`, or read a file that replaces one directly in a protected path's ancestor while they run.
+- **Fix:** Open. Refusing to start would break the temporary cluster and `--sandbox none` on every machine without namespaces.
+- **Failed attempt:** Landlock has no rule that denies, so the worker permitted every other entry of a hidden path's ancestors. To keep files that a task
+  creates in `/tmp` or a home directory readable, it protected only paths above which its user can write nothing, as with the systemd unit. That hid the
+  keys, and was undone because a model tester showed wrong results: a task could not read a file system that was mounted after its start, or its own files
+  in `../build`, so `cat FILES | sort` saved an empty output. Landlock also forbids a task's own mounts and `sudo`, and `exec` had to stay unrestricted
+  for debuggers. Only the `../build` case could have been fixed.
+- **Test:** `SecretsIT#tasksWithoutNamespacesReadNoKey`, expected to fail.

@@ -4,20 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.client.ClientConfig;
-import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
-import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
-import dev.freezeframe.worker.linux.LandlockRuleset;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -61,49 +57,6 @@ class SecretsIT {
     Files.writeString(cluster.getDirectory().resolve("notes.txt"), "a user's file");
 
     assertThat(runTask(command)).isEqualTo("a user's file");
-  }
-
-  /** The worker's directory is where the systemd unit has it. */
-  @Test
-  void tasksOfADeployedWorkerWithoutNamespacesReadNoKey() throws IOException {
-    Path parent = Path.of("/var/lib");
-    assumeTrue(Files.isWritable(parent), "only root can create the worker's directory");
-    assumeTrue(LandlockRuleset.isSupported(), "the kernel has no Landlock");
-    Path launcher = CommandRunner.findRepositoryRoot().resolve("freezeframe");
-    assumeTrue(
-        CommandRunner.forProgram("runuser", "--user", "nobody", "--", "test", "-x", launcher)
-                .run()
-                .exitCode()
-            == 0,
-        "the user nobody cannot read this checkout");
-    Path directory = parent.resolve("ff-test-" + UUID.randomUUID());
-    try (TestCluster deployed =
-        new TestCluster("--coordinators", 1, "--workers", 1, "--sandbox", "none")
-            .runAsUser("nobody")
-            .start()) {
-      deployed.terminateNode("worker-1");
-      Path original = deployed.getDirectory().resolve("worker-1");
-      CommandRunner.forProgram("mv").run(original, directory).expectSuccess();
-      Files.createSymbolicLink(original, directory);
-      deployed.start();
-      TestWorkflow workflow = deployed.createWorkflow();
-      workflow.addTask(
-          "probe",
-          """
-          set -e; exec >/dev/null 2>&1
-          case $PWD in %1$s/*) ;; *) exit 10;; esac
-          test -e %1$s/node-key.pem || exit 11
-          if cat %1$s/node-key.pem || ln %1$s/node-key.pem key; then exit 12; fi
-          file=$(mktemp); echo 1 > $file; mkdir a b; mv $file a/file; ln a/file b/file; cat b/file
-          cp /bin/true program; ./program; cat /etc/passwd /proc/self/status
-          python3 -c 'import freezeframe; freezeframe.connect().safepoint("probe")' || exit 13
-          """
-              .formatted(directory));
-
-      workflow.submit().waitUntilSucceeded();
-    } finally {
-      LocalFiles.deleteRecursively(directory);
-    }
   }
 
   @Test

@@ -25,7 +25,6 @@ public final class SpawnActions {
   private static final int CAP_SYS_ADMIN = 21;
   private static final int CAP_SYS_PTRACE = 19;
   private static final int PR_SET_PDEATHSIG = 1;
-  private static final int PR_SET_NO_NEW_PRIVS = 38;
   private static final int PR_CAP_AMBIENT = 47;
   private static final int PR_CAP_AMBIENT_RAISE = 2;
   private static final int SECCOMP_SET_MODE_FILTER = 1;
@@ -135,12 +134,6 @@ public final class SpawnActions {
         CAP_SYS_PTRACE,
         0,
         0);
-  }
-
-  /** Applies a {@link LandlockRuleset}. Set-user-ID programs then gain no privileges. */
-  public void restrictFileAccess(int rulesetNumber) {
-    addCall("set no_new_privs", SystemCall.PRCTL, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-    addCall("apply the Landlock ruleset", SystemCall.LANDLOCK_RESTRICT_SELF, rulesetNumber, 0);
   }
 
   /** Ignores a failure, which the action that needs {@code directory} reports. */

@@ -153,7 +153,7 @@ final class BackgroundMonitor {
       if (executionTime.compareTo(deadline) >= 0) {
         return new SandboxExit.OutputIncomplete(
             ("the results may be incomplete, because the background processes %s still run %d s"
-                    + " after the command has exited; wait for them, or end them, as with"
+                    + " after the command has exited; wait for them, or end each of them, as with"
                     + " \"job & trap 'kill $!' EXIT\"")
                 .formatted(processes, JOB_TIMEOUT.toSeconds()));
       }

@@ -34,7 +34,6 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   private final Optional<CgroupTree> cgroups;
   private final SandboxProbe probe;
   private final SetupSpawner setupSpawner;
-  private final Optional<ReadRestriction> readRestriction;
   private final EventLoop logLoop;
   private final Supervisor supervisor;
   private final HandlerThreads handlerThreads;
@@ -51,6 +50,8 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
           "Another worker is using the data directory " + options.dataDirectory());
     }
     dataDirectory = options.dataDirectory().toAbsolutePath();
+    dataDirectoryAlias =
+        addResource(Descriptor.openFile(dataDirectory, Descriptor.Access.READ)).getProcPath();
     tags = new ProcessTags(options.dataDirectory());
     ProcessTags.killProcesses(tags::isWorkerTag);
     cgroups =
@@ -60,17 +61,6 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     ProcessSpawner spawner = ProcessSpawner.getInstance();
     probe = new SandboxProbe(stateDirectory, tags);
     setupSpawner = selectSetupSpawner(spawner, options, stateDirectory);
-    readRestriction =
-        setupSpawner.usesNamespaces() ? Optional.empty() : ReadRestriction.tryCreate(options);
-    if (readRestriction.isPresent()) {
-      LOGGER.info(
-          "Landlock keeps tasks from reading {}", readRestriction.get().listProtectedPaths());
-    }
-    // Landlock forbids access to the descriptors of a process outside the sandbox.
-    dataDirectoryAlias =
-        readRestriction.isPresent()
-            ? dataDirectory.toRealPath()
-            : addResource(Descriptor.openFile(dataDirectory, Descriptor.Access.READ)).getProcPath();
     logLoop = addResource(new EventLoop("task-logs", /* favored= */ false));
     supervisor = addResource(new Supervisor(spawner, tags, setupSpawner.usesNamespaces()));
     handlerThreads = new HandlerThreads(supervisor.getWatchdog().getKeeper());
@@ -158,7 +148,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
             Optional.of(cgroups.get().createFreezer(Long.toString(tag), supervisor.getBuffer()));
       }
       SandboxSetup setup =
-          startSetup(
+          setupSpawner.createSandbox(
               specification,
               new StandardStreams(input, output, output),
               tag,
@@ -186,22 +176,6 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
         cgroup.get().close();
       }
       throw e;
-    }
-  }
-
-  private SandboxSetup startSetup(
-      SandboxSpecification specification,
-      StandardStreams streams,
-      long tag,
-      Optional<Path> cgroupProcessList,
-      Optional<HandlerThreads.Connection> handler)
-      throws IOException {
-    if (readRestriction.isEmpty()) {
-      return setupSpawner.createSandbox(specification, streams, tag, cgroupProcessList, handler);
-    }
-    try (var ruleset = readRestriction.get().createRuleset(specification)) {
-      return setupSpawner.createRestrictedSandbox(
-          specification, streams, tag, cgroupProcessList, handler, ruleset);
     }
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.Descriptor;
-import dev.freezeframe.worker.linux.LandlockRuleset;
 import dev.freezeframe.worker.linux.PidRanges;
 import dev.freezeframe.worker.linux.ProcessSpawner;
 import dev.freezeframe.worker.linux.SpawnActions;
@@ -48,8 +47,7 @@ final class SetupSpawner implements AutoCloseable {
   /**
    * How a command gets into its namespaces.
    *
-   * @param initLink the liveness pipe for a new PID 1, the pidfd of an existing one, or the
-   *     Landlock ruleset that takes the place of namespaces
+   * @param initLink the liveness pipe for a new PID 1, or the pidfd of an existing one
    * @param pidRangeLock what a new PID 1 keeps open to reserve the PIDs of its namespace
    * @param setup creates or joins the namespaces
    * @param init the actions of PID 1, if the namespaces are new
@@ -124,26 +122,6 @@ final class SetupSpawner implements AutoCloseable {
       pidRangeLock.close();
       throw e;
     }
-  }
-
-  /**
-   * Like {@link #createSandbox} without namespaces, for a command that {@code ruleset} restricts.
-   */
-  SandboxSetup createRestrictedSandbox(
-      SandboxSpecification specification,
-      StandardStreams streams,
-      long tag,
-      Optional<Path> cgroupProcessList,
-      Optional<HandlerThreads.Connection> handler,
-      LandlockRuleset ruleset)
-      throws IOException {
-    var entry =
-        new NamespaceEntry(
-            ruleset.getDescriptor(),
-            nullDevice,
-            actions -> actions.restrictFileAccess(INIT_LINK_NUMBER),
-            Optional.empty());
-    return startSetup(entry, specification, streams, tag, cgroupProcessList, handler);
   }
 
   /** Sets up a further command in the namespaces of {@code init}. */
