@@ -1,23 +1,18 @@
-# A frozen cut was lost before a slow backup
+# A frozen cut is lost before a slow backup (open)
 
-Found by a model tester. A worker died after `frozen`, while its peer was stalled or a long queue was still being copied.
+- **Found by** a model tester. A worker dies after `frozen`, while its peer is stalled or full, or a long queue is still being copied.
+- **Cause:** The acknowledgement waits at most 700 ms for the copy.
+- **Tried and undone:** Waiting without a timeout. A model tester then measured the brief's first scale failure, against about 0.7 s before:
 
-**Cause.** The acknowledgement waited at most 700 ms for the copy, and 300 ms if no peer answered.
+  | Situation | Time until `frozen` |
+  | --- | --- |
+  | 50,000 messages of 200 bytes, and one idle peer at 2 Mbit/s (slow-peer-delays-freeze) | 39 s |
+  | No queue, and one idle peer with a stalled disk (stalled-peer-delays-freeze) | 5 s |
+  | 50,000 messages of 8 KiB at 1 Gbit/s, in the pause and in every step (queue-delays-every-step) | 3.7 s |
+  | A worker that reaches the leader but no peer (partition-blocks-freeze-and-step) | Not within 60 s |
 
-**Fix.** No timeout ends the wait. Meanwhile the attempt is missing as `backup_pending`, and its part can be read. The leader lists
-such attempts only if no other is missing, so a freeze with unreachable workers still names exactly their tasks. A worker uses four
-peers instead of three, so that three unreachable workers cannot hold up a fourth. A first copy no longer waits for a periodic check.
-
-**Test.** `CutBackupIT#frozenCutSurvivesItsWorkerAlthoughThePeerWasSlow`, `ChannelServiceTest#cutIsReportedOnceASilentPeerIsReplaced`.
-The latter replaces a test which asserted the timeout.
-
-**Cost.** `frozen`, and so each `step`, waits for the whole queue to be copied, again in every epoch. In a cluster of two machines a
-stalled peer delays it until that peer is fenced. A worker that reaches the leader but none of its peers keeps the run partially
-frozen, which permits everything but `step`.
-
-## What remains: `cut-has-one-copy-without-a-peer`
-
-If no other machine is connected, or every peer refuses for lack of space, there is nowhere to put a second copy. The only other
-answer is to stay `partially_frozen`, in which `step` is refused, so a cluster of one machine or with full disks could not be debugged.
-The run therefore becomes `frozen`, and the copy is retried every 2 s. `CutBackupIT#frozenCutSurvivesItsWorkerAlthoughNoPeerHadSpace`
-shows the loss, and `#runCanBeSteppedAlthoughNoPeerHasSpaceForItsQueue` what it buys.
+  Hedged uploads and copies that outlast an epoch would shorten some of these, but 400 MB cannot cross that link in a second. A freeze
+  within about a second is the stronger promise, and an incomplete cut says that it is incomplete.
+- **Kept:** Four peers instead of three, and the reason `backup_pending` during the wait.
+- **Tests:** `CutBackupIT#frozenCutSurvivesItsWorkerAlthoughThePeerWasSlow` and `#frozenCutSurvivesItsWorkerAlthoughNoPeerHadSpace`, expected to fail.
+  `#stalledPeerDoesNotKeepARunFromFreezing` covers the bound.

@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 
 /** Requires one version of each program for all tasks of a Ninja build. */
 public final class ToolchainPlanner {
-  private static final Duration SERVER_WAIT = Duration.ofSeconds(30);
+  private static final Duration SERVER_WAIT = Duration.ofSeconds(60);
   private static final int MAX_REPORTED_NAME_COUNT = 10;
 
   private final WorkflowPlan.Builder plan;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -133,6 +135,24 @@ class ToolchainIT {
 
     project.resumeAndAttach(run);
 
+    assertThat(readOutputs()).containsExactly("old\n");
+  }
+
+  @Test
+  void buildThatIsSubmittedWhileTheWorkersRestartUsesTheirVersion() throws IOException {
+    List.of("worker-1", "worker-2", "worker-3").forEach(cluster::killNode);
+    selectVersion("unknown");
+    Process build =
+        cluster.getCli().createProcessBuilder("ninja", "-C", project.getBuildDirectory()).start();
+    try (BufferedReader errors = build.errorReader(StandardCharsets.UTF_8)) {
+      assertThat(errors.lines().anyMatch(line -> line.startsWith("Uploading"))).isTrue();
+
+      selectVersion("old");
+      cluster.start();
+
+      String output = errors.lines().collect(Collectors.joining("\n"));
+      assertThat(build.onExit().join().exitValue()).as(output).isZero();
+    }
     assertThat(readOutputs()).containsExactly("old\n");
   }
 

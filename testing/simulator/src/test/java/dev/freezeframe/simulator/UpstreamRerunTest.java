@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A task of 10 s is restarted after 7 s, while a receiver allows 15 s for it. */
 final class UpstreamRerunTest {
@@ -52,10 +54,11 @@ final class UpstreamRerunTest {
     assertReceiverGetsTheMessage(1);
   }
 
-  @Test
-  void receiverWhoseWaitHasExpiredIsNotSpared() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void receiverWhoseWaitHasExpiredIsNotSpared(int timeoutSeconds) {
     scenario.addTask(CONNECT, computeFor(10), sendTo(1)).addReceivers(1);
-    scenario.addTask(CONNECT, receiveWithin(1), DRAIN);
+    scenario.addTask(CONNECT, receiveWithin(timeoutSeconds), DRAIN);
 
     restartFirstTask();
 

@@ -102,7 +102,7 @@ public interface TaskEndpoint {
     /** Reports that a receive has nothing to deliver during the step of {@code epoch}. */
     void onStepBlocked(Epoch epoch);
 
-    /** Reports the first receive that has waited and timed out. */
+    /** Reports the first receive that has timed out. */
     default void onWaitExpired() {}
 
     /** Reports a change in whether a call waits for the closed gate, or for a frozen sender. */

@@ -30,11 +30,15 @@ final class BackupUploader implements AutoCloseable {
 
   private static final Duration HEDGE_DELAY = Duration.ofMillis(80);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  /** A slow peer or a long queue must not keep a freeze from taking about a second. */
+  private static final Duration MAX_WAIT = Duration.ofMillis(700);
+
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** The backup of one recorded cut. */
   private static final class Backup {
-    /** Completes when the acknowledgement waits no longer. */
+    /** Completes when a peer has it, or waiting cannot help. */
     final CompletableFuture<Boolean> isCopied = new CompletableFuture<>();
 
     /** When the next round that includes this backup is due. */
@@ -74,7 +78,7 @@ final class BackupUploader implements AutoCloseable {
 
   /**
    * Starts the backup of a newly recorded cut, without blocking. The result completes when a peer
-   * has it, or when there is no peer or none can store it. No timeout completes it.
+   * has it, when there is no peer or none can store it, or after {@link #MAX_WAIT}.
    */
   CompletableFuture<Boolean> startBackup(LocalAttempt attempt) {
     Backup backup = new Backup();
@@ -83,7 +87,10 @@ final class BackupUploader implements AutoCloseable {
     }
     backups.put(attempt, backup);
     wakeups.release();
-    return backup.isCopied;
+    return backup
+        .isCopied
+        .copy()
+        .completeOnTimeout(false, MAX_WAIT.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /**

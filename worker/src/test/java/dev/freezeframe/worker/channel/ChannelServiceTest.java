@@ -320,31 +320,20 @@ class ChannelServiceTest {
   }
 
   @Test
-  void cutIsReportedOnceASilentPeerIsReplaced() throws IOException {
+  void cutIsReportedAlthoughNoPeerAnswersAndIsCopiedLater() throws IOException {
     try (ServerSocket silentPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var peer = workers.receiver.address().toBuilder().setPort(silentPeer.getLocalPort());
       workers.sender.service().applyTopology(Topology.newBuilder().addPeers(peer).build());
 
       CompletableFuture<List<Integer>> recorded = recordCut(workers.sender);
 
-      await().atMost(TIMEOUT).during(Duration.ofSeconds(2)).until(() -> !recorded.isDone());
+      assertThat(recorded).succeedsWithin(TIMEOUT);
       workers
           .sender
           .service()
           .applyTopology(Topology.newBuilder().addPeers(workers.receiver.address()).build());
-      assertThat(recorded).succeedsWithin(TIMEOUT);
-      assertThat(getParts(workers.receiver, new Epoch(2))).hasSize(1);
+      await().atMost(TIMEOUT).until(() -> getParts(workers.receiver, new Epoch(2)).size() == 1);
     }
-  }
-
-  @Test
-  void cutIsReportedOnceTheWorkerKnowsThatItHasNoPeer() {
-    CompletableFuture<List<Integer>> recorded = recordCut(workers.receiver);
-    assertThat(recorded).isNotDone();
-
-    workers.receiver.service().applyTopology(Topology.getDefaultInstance());
-
-    assertThat(recorded).succeedsWithin(TIMEOUT);
   }
 
   /** The larger disk has room for the part, but not for the messages. */
@@ -357,7 +346,9 @@ class ChannelServiceTest {
 
     assertThat(recordCut(workers.sender)).succeedsWithin(TIMEOUT);
 
-    assertThat(getParts(workers.receiver, new Epoch(2))).hasSize(expectedPartCount);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> getParts(workers.receiver, new Epoch(2)).size() == expectedPartCount);
   }
 
   @Test
@@ -374,7 +365,13 @@ class ChannelServiceTest {
     endpoint.updateReceiver(workers.receiver.attempt().toBuilder().setNumber(2).build());
 
     assertThat(recordCut(workers.sender)).succeedsWithin(TIMEOUT);
-    assertThat(readQueueFrom(workers.receiver, 1)).isEqualTo(createPayloads(1, QUEUE_LENGTH));
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () ->
+                assertThat(readQueueFrom(workers.receiver, 1))
+                    .isEqualTo(createPayloads(1, QUEUE_LENGTH)));
   }
 
   @Test

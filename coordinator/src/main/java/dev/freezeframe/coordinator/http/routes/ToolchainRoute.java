@@ -1,6 +1,8 @@
 package dev.freezeframe.coordinator.http.routes;
 
+import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.MediaTypes;
+import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
@@ -34,6 +36,11 @@ public record ToolchainRoute(CoordinatorService service, RpcClient rpcClient)
   private static final int MAX_QUERY_BYTES = 8 << 20;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
 
+  /** The workers may all be restarting. */
+  private static final Duration FIRST_REPLY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
   /** From the first reply. A worker that misses it is checked when it gets a task. */
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(1);
 
@@ -45,8 +52,19 @@ public record ToolchainRoute(CoordinatorService service, RpcClient rpcClient)
   private void sendSurvey(ApiExchange exchange) throws IOException, InterruptedException {
     ToolchainQuery query =
         exchange.readMessage(ToolchainQuery.parser(), "ToolchainQuery", MAX_QUERY_BYTES);
+    long startNanos = System.nanoTime();
     List<WorkerDescriptor> workers = selectWorkers(Futures.await(service.getCluster()), query);
     Map<WorkerDescriptor, Toolchain> replies = callWorkers(workers, query);
+    while (replies.isEmpty() && !workers.isEmpty()) {
+      if (System.nanoTime() - startNanos > FIRST_REPLY_TIMEOUT.toNanos()) {
+        throw new ApiException(
+            ErrorCode.WORKER_UNAVAILABLE,
+            "no worker has said which versions of the programs it has");
+      }
+      Thread.sleep(RETRY_DELAY);
+      workers = selectWorkers(Futures.await(service.getCluster()), query);
+      replies = callWorkers(workers, query);
+    }
     Map<Toolchain, ToolchainSurvey.Group.Builder> groups = new LinkedHashMap<>();
     for (WorkerDescriptor worker : workers) {
       Toolchain toolchain = replies.get(worker);
@@ -67,7 +85,7 @@ public record ToolchainRoute(CoordinatorService service, RpcClient rpcClient)
   /** Sorted, so that successive builds make the same choice between equally large groups. */
   private static List<WorkerDescriptor> selectWorkers(ClusterView cluster, ToolchainQuery query) {
     return cluster.workers().values().stream()
-        .filter(worker -> !worker.getFenced())
+        .filter(worker -> !worker.getFenced() || cluster.reachableWorkers().isEmpty())
         .map(WorkerState::getRegistration)
         .filter(
             worker ->

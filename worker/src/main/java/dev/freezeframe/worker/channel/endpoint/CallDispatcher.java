@@ -340,7 +340,7 @@ final class CallDispatcher {
       long waitedNanos = timeoutTime.getElapsedNanos() - call.startTimeoutNanos;
       long remainingNanos = receive.timeoutNanos().getAsLong() - waitedNanos;
       if (remainingNanos <= 0) {
-        if (receive.timeoutNanos().getAsLong() > 0 && inbox.recordExpiredWait()) {
+        if (inbox.recordExpiredWait()) {
           listener.onWaitExpired();
         }
         return Reply.Status.TIMEOUT;
