@@ -53,9 +53,8 @@ public final class TouchedInputs {
 
   Optional<String> findOverwrittenFile(BuildEdge edge, EdgeRecord record) throws IOException {
     List<String> paths = record.getSourceTreeOutputsList();
-    // A patch would be applied twice.
-    if (paths.isEmpty()
-        || record.getPatchedSourcesCount() + record.getRewrittenSourcesCount() > 0) {
+    // The patch of an ancestor's file follows that ancestor.
+    if (paths.isEmpty() || record.getPatchedSourcesCount() > 0) {
       return Optional.empty();
     }
     Optional<Long> touchTimeNanos = findTouchTime(graph, edge);

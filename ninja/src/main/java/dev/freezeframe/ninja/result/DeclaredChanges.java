@@ -1,12 +1,13 @@
 package dev.freezeframe.ninja.result;
 
-import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.action.PathResolver;
+import dev.freezeframe.action.UnknownAnswerException;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.DyndepFiles;
 import dev.freezeframe.ninja.plan.RecipeHashes;
+import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
@@ -26,7 +27,7 @@ import java.util.Set;
  * @param history as it was before the run
  */
 record DeclaredChanges(
-    BuildGraph graph, DyndepFiles dyndepFiles, BuildHistory history, FileView submitted) {
+    BuildGraph graph, DyndepFiles dyndepFiles, BuildHistory history, BuildView submitted) {
   /** Returns task names. Each of {@code results} must follow its dependencies. */
   Set<String> findChangedEdges(List<StagedResult> results) throws IOException {
     Set<String> names = new HashSet<>();
@@ -47,10 +48,13 @@ record DeclaredChanges(
     return names;
   }
 
-  /** Returns what the declared {@code path} leads to in the submitted files. */
+  /** Returns what the declared {@code path} leads to in the submitted files or on this host. */
   Optional<FileEntry> findSubmitted(String path) throws IOException {
-    String realPath = tracePath(path).getLast();
-    return submitted.covers(realPath) ? submitted.findEntry(realPath) : Optional.empty();
+    try {
+      return submitted.findEntry(tracePath(path).getLast());
+    } catch (UnknownAnswerException _) {
+      return Optional.empty();
+    }
   }
 
   private boolean hasChanged(BuildEdge edge, StagedResult staged, Set<String> remadePaths)
@@ -96,7 +100,8 @@ record DeclaredChanges(
   }
 
   private static boolean hasOtherCommand(BuildEdge edge, StagedResult staged, EdgeRecord record) {
-    return !record.getRecipeHash().isEmpty()
+    // A record of an earlier release has no such hash.
+    return record.getCommandHash() != 0
         && !record.getRecipeHash().equals(staged.result().getEdge().getRecipeHash())
         && record.getCommandHash() != RecipeHashes.computeCommandHash(edge);
   }

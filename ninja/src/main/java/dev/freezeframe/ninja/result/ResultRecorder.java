@@ -337,6 +337,15 @@ public final class ResultRecorder {
     selection.outputs().removeIf(sourceOutputs::isEditable);
     selection.reads().removeIf(sourceOutputs::isEditable);
     selection.substitutes().keySet().removeIf(sourceOutputs::isEditable);
+    if (record.getPatchedSourcesCount() + record.getRewrittenSourcesCount() > 0) {
+      // "git apply" reads the state of the repository, and must not be repeated after a commit.
+      Predicate<Observation> isGitState = read -> read.getPath().contains("/.git/");
+      selection.reads().removeIf(isGitState);
+      selection
+          .substitutes()
+          .keySet()
+          .removeIf(read -> isGitState.test(read) && !selection.outputs().contains(read));
+    }
     selectDeclaredPaths(edge, ownFiles, selection);
     return finishRecord(edge, record, selection);
   }

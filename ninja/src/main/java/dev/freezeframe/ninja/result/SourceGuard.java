@@ -2,12 +2,15 @@ package dev.freezeframe.ninja.result;
 
 import static dev.freezeframe.action.SourceReplacements.hasSameContent;
 
+import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.DyndepFiles;
 import dev.freezeframe.ninja.plan.TouchedInputs;
+import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
@@ -76,7 +79,12 @@ public final class SourceGuard {
     this.history = history;
     this.submitted = submitted;
     this.results = results;
-    this.declaredChanges = new DeclaredChanges(graph, dyndepFiles, history, submitted);
+    this.declaredChanges =
+        new DeclaredChanges(
+            graph,
+            dyndepFiles,
+            history,
+            new BuildView(submitted, new LocalFileView(new DigestCache())));
     Path buildDirectory = graph.getBuildDirectory();
     boolean isInSourceBuild = SourceTreeOutputs.isInSourceBuild(buildDirectory, submitted);
     // An edge that replaces a whole directory usually extracts sources, even in the build

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.protocol.BuildState;
+import dev.freezeframe.protocol.EdgeRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -271,6 +273,65 @@ class NinjaSourceEditsIT {
     project.runNinja("--rebuild").expectExitCode(1);
 
     assertThat(source).hasContent("formatted edit");
+  }
+
+  @Test
+  void touchedInputRepeatsACopyThatComparesFirst() throws IOException {
+    project.writeFile("template", "new");
+    Path header = project.writeFile("header", "old");
+    project.writeManifest(
+        "build stamp: sh ../template\n  c = (cmp ../template ../header || cp ../template ../header) && touch stamp\n");
+    project.buildTargets();
+    project.runScript("echo old > header; until [ template -nt header ]; do touch template; done");
+
+    project.buildTargets();
+
+    assertThat(header).hasContent("new");
+  }
+
+  @Test
+  void newBranchDoesNotRepeatGitApply() throws IOException {
+    project.runScript(
+        "git init -q && echo a > source && git add source && echo b > source && git diff > fix && git checkout source");
+    project.writeManifest("build stamp: sh\n  c = git -C .. apply fix && touch stamp\n");
+    project.buildTargets();
+    project.runScript("git checkout -qb feature");
+
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void changedHostHeaderReplacesTheCopyOfAnotherBuildDirectory() throws IOException {
+    Path header = Files.writeString(cluster.createDirectory("sdk").resolve("header"), "1");
+    project.writeManifest(
+        """
+        build app: sh
+          c = cp %1$s app && cp app ../installed && echo app: %1$s > app.d
+          depfile = app.d
+        """
+            .formatted(header));
+    project.buildTargets();
+    Path installed = project.writeFile("installed", "debug");
+    Files.writeString(header, "2");
+
+    project.buildTargets();
+
+    assertThat(installed).hasContent("2");
+  }
+
+  @Test
+  void recordOfAnEarlierReleaseDoesNotMakeAVariableAChangedCommand() throws IOException {
+    project.writeManifest("build stamp: sh\n  c = echo original > ../source && touch stamp\n");
+    project.buildTargets();
+    Path stateFile = project.resolveOutput(".freezeframe-ninja/state");
+    BuildState state = BuildState.parseFrom(Files.readAllBytes(stateFile));
+    EdgeRecord record = state.getEdgesOrThrow("stamp").toBuilder().clearCommandHash().build();
+    Files.write(stateFile, state.toBuilder().putEdges("stamp", record).build().toByteArray());
+    Path source = project.writeFile("source", "edited");
+
+    project.runNinja("--env", "NAME=value").expectExitCode(1);
+
+    assertThat(source).hasContent("edited");
   }
 
   @Test
