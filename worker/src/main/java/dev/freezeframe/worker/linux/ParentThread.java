@@ -5,6 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,6 +35,12 @@ public final class ParentThread implements AutoCloseable {
 
   /** Read in advance, because a parent thread cannot load {@link Signal}. */
   private static final int SIGKILL = Signal.KILL.getNumber();
+
+  /**
+   * The descriptors of the JDK's {@code lib/modules}, in descending order. The JVM reads a class
+   * from that file on whichever thread first needs it, and crashes if that fails.
+   */
+  private static final int[] RUNTIME_IMAGE_DESCRIPTORS = listRuntimeImageDescriptors();
 
   /** Has no dependent actions, which would run on the parent thread. */
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
@@ -123,13 +132,42 @@ public final class ParentThread implements AutoCloseable {
     }
   }
 
-  /** Keeps only the standard descriptors, so that the JVM's warnings are not lost. */
+  private static int[] listRuntimeImageDescriptors() {
+    Path image = Path.of(System.getProperty("java.home"), "lib", "modules");
+    return ProcessTable.listDescriptorNumbers((int) ProcessHandle.current().pid()).stream()
+        .filter(number -> number >= FIRST_NONSTANDARD_DESCRIPTOR && refersToFile(number, image))
+        .sorted(Comparator.reverseOrder())
+        .mapToInt(Integer::intValue)
+        .toArray();
+  }
+
+  private static boolean refersToFile(int descriptorNumber, Path file) {
+    try {
+      return Files.isSameFile(Path.of("/proc/self/fd/" + descriptorNumber), file);
+    } catch (IOException _) {
+      // The descriptor has been closed since the listing.
+      return false;
+    }
+  }
+
+  /** Keeps the runtime image, and the standard descriptors for the JVM's warnings. */
   private static void unshareDescriptorTable() throws ErrnoException {
     // Loads the class while the class path is still readable.
     var _ = ErrnoException.class;
     try (var _ = SpawnOperation.DESCRIPTOR_COPIES.beginCopy()) {
-      SystemCall.CLOSE_RANGE.invoke(
-          FIRST_NONSTANDARD_DESCRIPTOR, Integer.MAX_VALUE, CLOSE_RANGE_UNSHARE);
+      // Only the first call copies the table, and only the part below its range.
+      int lastNumber = Integer.MAX_VALUE;
+      for (int keptNumber : RUNTIME_IMAGE_DESCRIPTORS) {
+        closeDescriptors(keptNumber + 1, lastNumber);
+        lastNumber = keptNumber - 1;
+      }
+      closeDescriptors(FIRST_NONSTANDARD_DESCRIPTOR, lastNumber);
+    }
+  }
+
+  private static void closeDescriptors(int firstNumber, int lastNumber) throws ErrnoException {
+    if (firstNumber <= lastNumber) {
+      SystemCall.CLOSE_RANGE.invoke(firstNumber, lastNumber, CLOSE_RANGE_UNSHARE);
     }
   }
 
