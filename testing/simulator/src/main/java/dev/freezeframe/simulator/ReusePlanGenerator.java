@@ -115,6 +115,11 @@ final class ReusePlanGenerator {
         .formatted(getOutputPath(scanner + 1), getOutputPath(events.drawInt(0, scanner)));
   }
 
+  /** Returns the task whose output a file of {@link #createDyndeps} names as an input. */
+  static int parseDyndepProducer(String content) {
+    return Integer.parseInt(content.substring(content.lastIndexOf('-') + 1).strip());
+  }
+
   private TaskPlan.Builder addConsumer(List<String> reads) {
     int producer = plan.getTasksCount() - 1;
     return addTask(reads, List.of(), List.of())

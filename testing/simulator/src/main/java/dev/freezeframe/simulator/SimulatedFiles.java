@@ -140,6 +140,10 @@ final class SimulatedFiles {
       Property.P6_SUPERSEDED_OUTPUTS.check(
           plan.getDependenciesList().stream().allMatch(dependency -> hasOutputs(run, dependency)),
           () -> subject + " is " + phase + " while a dependency has no visible result");
+      Property.DEPENDENCIES_ARE_KEPT.check(
+          sortAncestors(run, plan.getDependenciesList())
+              .containsAll(listRequiredDependencies(run, task)),
+          () -> subject + " is " + phase + " without a submitted or dyndep dependency");
       Property.REUSED_RESULTS_ARE_VALID.check(
           !hasOutdatedReads(run, task),
           () -> subject + " is " + phase + " but has read other files than it would now");
@@ -150,6 +154,24 @@ final class SimulatedFiles {
             () -> subject + " and task " + earlier + " have both written " + path + " in no order");
       }
     }
+  }
+
+  /**
+   * Returns the dependencies that the submission and the current dyndep file name. Neither comes
+   * from the run's graph, which the other checks trust. No generated revision changes an edge.
+   */
+  private List<Integer> listRequiredDependencies(RunSnapshot run, int task) {
+    List<TaskPlan> submitted = simulation.state.getWorkload(run.getHeader().getId()).tasks();
+    if (task >= submitted.size()
+        || !submitted.get(task).getName().equals(run.getPlan().getTasks(task).getName())) {
+      return List.of();
+    }
+    TaskPlan plan = submitted.get(task);
+    List<Integer> required = new ArrayList<>(plan.getDependenciesList());
+    Optional.ofNullable(computeView(run, task).get(plan.getEdge().getDyndep()))
+        .map(ReusePlanGenerator::parseDyndepProducer)
+        .ifPresent(required::add);
+    return required;
   }
 
   /** Returns whether the current attempt, which may be stale, would read something else now. */

@@ -124,6 +124,31 @@ final class NodeLossRaceTest {
   }
 
   @Test
+  void repairKeepsTheCopyOfAFailedAttemptWhoseHolderHasYetToJoin() {
+    scenario.addTask(Scenario.CONNECT, Scenario.sendTo(1), computeFor(1), new Instruction.Fail())
+        .addReceivers(1);
+    scenario.addTask(Scenario.CONNECT).addDependencies(0);
+    scenario.startRun();
+    SimulatedWorker peer = scenario.getWorkerOf(0).findReachablePeer().orElseThrow();
+    // The task's worker keeps its old topology, and the peer's registration is delayed.
+    scenario.blockDirectives(scenario.getWorkerOf(0));
+    scenario.holdReports(peer);
+    simulation.crashNode(peer, Duration.ofMillis(100));
+    scenario.awaitState(RunHeader.State.FAILED);
+    assertThat(simulation.disks.getWriters(scenario.getAttempt(0).id))
+        .as("writers of the failed attempt's bundle")
+        .anyMatch(writer -> !simulation.state.isLive(writer.getIncarnation()));
+
+    simulation.network.removeFaults();
+    simulation.runFor(BEYOND_FENCE_TIMEOUT);
+
+    assertThat(simulation.getEventCounts()).containsKey("holders added by repair");
+    assertThat(scenario.getTask(0).getCurrent().getResult().getSaved().getHoldersList())
+        .hasSize(2)
+        .allMatch(simulation.state::isLive);
+  }
+
+  @Test
   void taskThatFillsEveryDiskFails() {
     Scenario fullDisks =
         new Scenario(

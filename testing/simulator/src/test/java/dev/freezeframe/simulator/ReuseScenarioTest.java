@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.TaskPlan;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,26 @@ final class ReuseScenarioTest {
       void corruptRecord(LogRecord.Builder record) {
         if (record.getEpochCommand().hasRestart()) {
           record.getEpochCommandBuilder().getRestartBuilder().clearRerunConsumers();
+        }
+      }
+    },
+    DECLARED_DEPENDENCY_DROPPED(Property.DEPENDENCIES_ARE_KEPT) {
+      @Override
+      void corruptRecord(LogRecord.Builder record) {
+        if (record.hasTasksStaged()) {
+          record.getTasksStagedBuilder().getTasksBuilderList().stream()
+              .filter(task -> !task.hasEdge() && task.getArtifactInputsCount() == 0)
+              .forEach(TaskPlan.Builder::clearDependencies);
+        }
+      }
+    },
+    DYNDEP_FILE_IGNORED(Property.DEPENDENCIES_ARE_KEPT) {
+      @Override
+      void corruptRecord(LogRecord.Builder record) {
+        if (record.hasTasksStaged()) {
+          record.getTasksStagedBuilder().getTasksBuilderList().stream()
+              .filter(TaskPlan.Builder::hasEdge)
+              .forEach(task -> task.getEdgeBuilder().clearDyndep());
         }
       }
     },
