@@ -125,7 +125,8 @@ final class NodeLossRaceTest {
 
   @Test
   void repairKeepsTheCopyOfAFailedAttemptWhoseHolderHasYetToJoin() {
-    scenario.addTask(Scenario.CONNECT, Scenario.sendTo(1), computeFor(1), new Instruction.Fail())
+    scenario
+        .addTask(Scenario.CONNECT, Scenario.sendTo(1), computeFor(1), new Instruction.Fail())
         .addReceivers(1);
     scenario.addTask(Scenario.CONNECT).addDependencies(0);
     scenario.startRun();

@@ -141,8 +141,8 @@ final class DisturbedAttempts {
 
   /**
    * A stalled worker counts its stall even for a task that did not wait for it, so outages of the
-   * attempt's machine need no silence. One stop or held call can supply the rest of {@code
-   * lengthMs}.
+   * attempt's machine need no silence, unless they are partitions. One stop or held call can supply
+   * the rest of {@code lengthMs}.
    */
   private boolean wasStalledFor(Attempt attempt, long lengthMs) {
     Optional<Execution> execution = run.findExecution(attempt);
@@ -150,13 +150,19 @@ final class DisturbedAttempts {
       return false;
     }
     String machine = execution.get().machine();
+    List<Interval> stalls =
+        cluster.outages().stream()
+            .filter(outage -> outage.machine().equals(machine) && !outage.isPartition())
+            .map(Outage::time)
+            .toList();
     long stallMs =
         clampToLifetime(
                 attempt,
                 new Interval(execution.get().processStartMs(), run.findReplacementMs(attempt)))
-            .measureCoverageMs(listOutages(machine::equals));
+            .measureCoverageMs(stalls);
     Predicate<String> isSenderMachine = createSenderMachineFilter(attempt.task());
-    List<Interval> otherCauses = listCauses(isSenderMachine.and(Predicate.not(machine::equals)));
+    List<Interval> otherCauses = new ArrayList<>(listCauses(isSenderMachine.or(machine::equals)));
+    stalls.forEach(otherCauses::remove);
     long otherDelayMs = listLongStops(attempt, lengthMs, otherCauses).max().orElse(0);
     return stallMs >= Math.max(1, lengthMs - otherDelayMs - stopToleranceMs);
   }

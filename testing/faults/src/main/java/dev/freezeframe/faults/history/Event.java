@@ -88,8 +88,16 @@ public sealed interface Event {
   record EarlyStart(String run, Attempt consumer, Attempt producer, boolean consumerSucceeded)
       implements OfRun {}
 
-  /** A time in which the tasks of a machine may have been lost. */
-  record Outage(String machine, Interval time) implements Event {}
+  /**
+   * A time in which the tasks of a machine may have been lost.
+   *
+   * @param isPartition whether the fault is known to affect only the network, and to stall no node
+   */
+  record Outage(String machine, Interval time, boolean isPartition) implements Event {
+    public Outage(String machine, Interval time) {
+      this(machine, time, false);
+    }
+  }
 
   /** A time in which no leader may have renewed leases or delivered commands. */
   record CoordinatorOutage(Interval time) implements Event {}

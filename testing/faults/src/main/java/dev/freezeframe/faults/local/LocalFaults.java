@@ -48,7 +48,10 @@ public final class LocalFaults implements Faults {
     cluster.getNetwork().healPartitions();
     isolationStartMsByMachine.forEach(
         (machine, startMs) ->
-            driver.getLog().appendEvent(new Outage(machine, Interval.since(startMs))));
+            driver
+                .getLog()
+                .appendEvent(
+                    new Outage(machine, Interval.since(startMs), /* isPartition= */ true)));
     isolationStartMsByMachine.clear();
   }
 

@@ -97,8 +97,13 @@ final class RandomFaults {
     if (!Collections.disjoint(machines, cluster.getReplicas())) {
       driver.getLog().appendEvent(new CoordinatorOutage(Interval.since(startMs)));
     }
+    boolean isPartition =
+        List.of(Action.PARTITION, Action.DROP_INCOMING, Action.DROP_OUTGOING)
+            .contains(fault.action());
     for (Machine machine : machines) {
-      driver.getLog().appendEvent(new Outage(machine.getName(), Interval.since(startMs)));
+      driver
+          .getLog()
+          .appendEvent(new Outage(machine.getName(), Interval.since(startMs), isPartition));
       if (fault.target() == Target.FIRST_WORKER && fault.action() != Action.CORRUPT_BLOBS) {
         driver.getLog().appendEvent(new DiskLoss(machine.getName(), Interval.since(startMs)));
       }

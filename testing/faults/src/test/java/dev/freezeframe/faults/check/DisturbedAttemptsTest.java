@@ -181,6 +181,15 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
   }
 
   @Test
+  void detectsStallThatOnlyAPartitionCovers() throws IOException {
+    Interval time = new Interval(2300, 4300);
+    putStall(time);
+    history.events.put("outage", new Outage("machine-1", time, /* isPartition= */ true));
+
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  @Test
   void acceptsStallAndStopThatAddUp() throws IOException {
     putStall(new Interval(3000, 4200));
     putHeartbeats(100, 900, 2100, 4700);
