@@ -73,40 +73,65 @@ class CompletedCallIT {
   }
 
   @Test
+  @KnownIssue("resumed-writer-stays-traced")
+  void debuggerThatNoScriptNamesCanAttachToABlockedWriter() {
+    String source =
+        """
+        #include <unistd.h>
+
+        static char buffer[1 << 20];
+
+        int main(void) { return write(1, buffer, sizeof buffer) != sizeof buffer; }
+        """;
+    String script =
+        """
+        printf 'all:\\n\\t-g%sb -nx -batch -p $(WRITER) -ex bt\\n' d >Makefile
+        mkfifo pipe; ./program >pipe & writer=$!
+        exec <pipe; head -c 1 >/dev/null; echo >>$PROBE/blocked; wait_for_gate resumed
+        make WRITER=$writer >result 2>&1 </dev/null; cat >/dev/null; wait
+        """;
+
+    TestRun run = runProgramWithPause(source, script);
+
+    assertThat(run.readArtifact("result")).contains("#0");
+  }
+
+  @Test
   @KnownIssue("pause-redirects-call-on-replaced-descriptor")
-  void blockedWriteKeepsThePipeThatAnotherThreadHasReplaced() {
+  void blockedReadKeepsThePipeThatAnotherThreadHasReplaced() {
     String source =
         """
         #include <pthread.h>
         #include <stdio.h>
         #include <unistd.h>
 
-        static char buffer[1 << 20];
+        static char buffer[16];
 
-        static void *write_buffer(void *unused) { return (void *) write(3, buffer, sizeof buffer); }
+        static void *read_buffer(void *unused) { return (void *) read(3, buffer, sizeof buffer - 1); }
 
         int main(int argument_count, char **arguments) {
           pthread_t thread;
-          pthread_create(&thread, NULL, write_buffer, NULL);
+          pthread_create(&thread, NULL, read_buffer, NULL);
           while (access("replace", F_OK) != 0) usleep(20000);
           dup2(4, 3);
           puts("replaced");
           fflush(stdout);
           pthread_join(thread, NULL);
+          fputs(buffer, stderr);
         }
         """;
     String script =
         """
-        mkfifo first second
-        ./program >>$PROBE/blocked 3>first 4>second &
-        exec 3<first 4<second
-        head -c 1 <&3 >/dev/null; : >replace; wait_for_gate resumed
-        cat <&4 >/dev/null & wc -c <&3 >result; wait
+        mkfifo first second; exec 3<>first 4<>second
+        ./program >>$PROBE/blocked 2>result &
+        until grep -qs pipe_read /proc/$!/task/*/wchan; do sleep 0.02; done
+        : >replace; wait_for_gate resumed
+        printf first >&3; printf second >&4; wait
         """;
 
     TestRun run = runProgramWithPause(source, script);
 
-    assertThat(run.readArtifact("result")).isEqualTo(((1 << 20) - 1) + "\n");
+    assertThat(run.readArtifact("result")).isEqualTo("first");
   }
 
   @Test
@@ -119,9 +144,9 @@ class CompletedCallIT {
       // The open of the FIFO restarts, but the worker cannot read the registers that prove it.
       String script =
           """
-          mkfifo pipe; strace -o /dev/null cat pipe &
-          strace -o /dev/null perl -e 'open(my $file, q(<), q(pipe)) or die' &
-          sleep 1; echo >>$PROBE/blocked; wait_for_gate end; echo >pipe; wait
+          mkfifo first second; strace -o /dev/null cat first &
+          strace -o /dev/null perl -e 'open(my $file, q(<), q(second)) or die' &
+          sleep 1; echo >>$PROBE/blocked; wait_for_gate end; echo >first; : >second; wait
           """;
       workflow.addTask("traced", probe.createCommand(script));
       TestRun run = workflow.submit();

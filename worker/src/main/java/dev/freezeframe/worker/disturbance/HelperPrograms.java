@@ -48,6 +48,8 @@ final class HelperPrograms {
   private int examinedScriptCount;
 
   private boolean mayPassOnAlarm;
+  private boolean tracerFound;
+  private final Set<NativeFile> ptraceImporters = new HashSet<>();
 
   HelperPrograms(StoppedProcess shell, List<StoppedProcess> processes) {
     this(shell, processes, /* countsTimeouts= */ false);
@@ -114,7 +116,7 @@ final class HelperPrograms {
           ? 1
           : countReads(arguments.stream().dropWhile(WRAPPER_ARGUMENT.asMatchPredicate()).toList());
     }
-    return switch (ProgramKind.classifyExecutable(name.contains("/") ? name : "/usr/bin/" + name)) {
+    return switch (classifyProgram(name)) {
       case BUILD_TOOL, UTILITY, TIMEOUT -> 0;
       case AWK -> countAwkReads(arguments);
       case CMAKE -> arguments.contains("-E") || arguments.contains("--build") ? 0 : 1;
@@ -125,9 +127,20 @@ final class HelperPrograms {
     };
   }
 
+  private ProgramKind classifyProgram(String name) {
+    return findProgram(name)
+        .map(
+            path ->
+                ProgramKind.classifyExecutable(
+                    path.replaceAll("//+", "/"), shell.resolvePath(path)))
+        .orElseGet(
+            () -> ProgramKind.classifySystemPath(name.contains("/") ? name : "/usr/bin/" + name));
+  }
+
   private int countProgramReads(String path, List<String> arguments) {
     Optional<NativeFile> executable = NativeFile.readFile(shell.resolvePath(path));
     if (executable.isPresent()) {
+      executable.filter(NativeFile::importsPtrace).ifPresent(ptraceImporters::add);
       mayPassOnAlarm |=
           (executable.get().mayPassOnAlarm() && namesExistingProcess(arguments))
               || readArgumentScript(arguments).filter(ScriptText::mayPassOnAlarm).isPresent();
@@ -158,6 +171,7 @@ final class HelperPrograms {
   private int countScriptReads(String source) {
     var script = new ScriptText(source);
     mayPassOnAlarm |= script.mayPassOnAlarm();
+    tracerFound |= script.namesTracer();
     String firstLine = source.lines().findFirst().orElse("");
     if (!firstLine.startsWith("#!") || firstLine.matches(".*\\b(sh|dash|bash)\\b.*")) {
       return countShellReads(script);
@@ -169,12 +183,23 @@ final class HelperPrograms {
     return isClockFree(script) ? 0 : 1;
   }
 
+  /**
+   * Returns whether {@code script}, or a script or program that it names, uses a tracer. {@code
+   * traceeProgram} does not count, because a process cannot trace itself.
+   */
+  boolean namesTracer(ScriptText script, Optional<NativeFile> traceeProgram) {
+    var _ = isClockFree(script);
+    traceeProgram.ifPresent(ptraceImporters::remove);
+    return tracerFound || !ptraceImporters.isEmpty();
+  }
+
   /** Judges a shell script that no process is executing, together with those that it sources. */
   boolean isClockFree(ScriptText script) {
     if (++examinedScriptCount > MAX_EXAMINED_SCRIPT_COUNT) {
       return false;
     }
     mayPassOnAlarm |= script.mayPassOnAlarm();
+    tracerFound |= script.namesTracer();
     boolean clockFree =
         script.findShellClockUse().equals(ClockUse.NONE)
             && !(countsTimeouts && script.mayStartTimeout());
@@ -207,6 +232,7 @@ final class HelperPrograms {
   }
 
   private int countPythonReads(ScriptText script) {
+    tracerFound |= script.namesTracer();
     mayPassOnAlarm |= script.mayPassOnAlarm();
     return findPythonClockUse(script).equals(ClockUse.NONE) ? 0 : 1;
   }

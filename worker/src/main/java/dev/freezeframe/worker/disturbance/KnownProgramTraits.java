@@ -3,9 +3,20 @@ package dev.freezeframe.worker.disturbance;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.tracer.ProgramTraits;
 import java.nio.file.Path;
+import java.util.List;
 
-/** Judges a program by its {@link ProgramKind}, and otherwise by its imports. */
+/**
+ * Judges a program by its {@link ProgramKind}, and otherwise by its imports. Only the
+ * distribution's own tools are trusted to repeat a short transfer.
+ */
 public final class KnownProgramTraits implements ProgramTraits {
+  private final String command;
+
+  /** {@code command} is the shell command of the task. */
+  public KnownProgramTraits(String command) {
+    this.command = command;
+  }
+
   @Override
   public boolean repeatsEventWait(int pid) {
     return EventLoopRuntimes.repeatsEventWait(pid);
@@ -15,21 +26,21 @@ public final class KnownProgramTraits implements ProgramTraits {
   @Override
   public boolean repeatsShortWrite(int pid) {
     String path = StoppedProcess.readLink(pid, "exe");
-    return isStandardTool(path) && !path.endsWith("/unzip");
+    return isStandardTool(ProgramKind.classifySystemPath(path)) && !path.endsWith("/unzip");
   }
 
   /** {@code dd} counts a short read as a block. */
   @Override
   public boolean repeatsShortRead(int pid) {
     String path = StoppedProcess.readLink(pid, "exe");
-    return isStandardTool(path) && !path.endsWith("/dd");
+    return isStandardTool(ProgramKind.classifySystemPath(path)) && !path.endsWith("/dd");
   }
 
   @Override
   public boolean mayCallPtrace(int pid) {
     var process =
         new StoppedProcess(pid, new ProcessTable(), System.nanoTime(), /* stopConfirmed= */ false);
-    if (isStandardTool(process.getExecutablePath())) {
+    if (isStandardTool(process.getKind())) {
       return false;
     }
     return mayImportPtrace(Path.of("/proc/" + pid, "exe"))
@@ -38,8 +49,21 @@ public final class KnownProgramTraits implements ProgramTraits {
                 path -> path.contains("/_ctypes.") || importsPtrace(process.resolvePath(path)));
   }
 
-  private static boolean isStandardTool(String executablePath) {
-    return switch (ProgramKind.classifyExecutable(executablePath)) {
+  @Override
+  public boolean hasScriptWithTracer(List<Integer> pids, int traceePid) {
+    var table = new ProcessTable();
+    List<StoppedProcess> processes =
+        pids.stream()
+            .map(
+                pid ->
+                    new StoppedProcess(pid, table, System.nanoTime(), /* stopConfirmed= */ false))
+            .toList();
+    return new Scripts(command, processes)
+        .namesTracer(NativeFile.readFile(Path.of("/proc/" + traceePid, "exe")));
+  }
+
+  private static boolean isStandardTool(ProgramKind kind) {
+    return switch (kind) {
       case BUILD_TOOL, UTILITY, SHELL, AWK, TIMEOUT -> true;
       case PYTHON, CMAKE, JVM, EVENT_LOOP, OTHER -> false;
     };

@@ -21,6 +21,7 @@ record NativeFile(
     Optional<String> clockFunction,
     boolean importsAlarm,
     boolean importsExec,
+    boolean importsPtrace,
     List<String> libraryNames) {
   private static final String EXEC_FUNCTIONS = "f?exec[lv]p?e?|execveat";
 
@@ -66,6 +67,7 @@ record NativeFile(
         imports.stream().filter(CLOCK_FUNCTION.asMatchPredicate()).findFirst(),
         imports.stream().anyMatch(ALARM_FUNCTION.asMatchPredicate()),
         imports.stream().anyMatch(name -> name.matches(EXEC_FUNCTIONS)),
+        imports.contains("ptrace"),
         file.libraryNames());
   }
 

@@ -1,9 +1,10 @@
 package dev.freezeframe.worker.disturbance;
 
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 
-/** What is known about a program from the path of its executable. */
+/** What is known about a program. A name suggests a kind, but never establishes it. */
 enum ProgramKind {
   /** Compilers, assemblers, linkers, archivers and their drivers. No result depends on a clock. */
   BUILD_TOOL(
@@ -51,8 +52,17 @@ enum ProgramKind {
 
   OTHER(".*");
 
-  private static final MemoizedFunction<ProgramKind> CLASSIFIER =
+  /** The distribution's directories. A name may have a target triple and a version. */
+  private static final Pattern SYSTEM_PATH =
+      Pattern.compile(
+          "(/usr)?/(bin|lib(exec)?/(gcc|llvm|jvm|go)[-\\w.]*(/\\w[-\\w.]*)+)"
+              + "/(\\w+-linux-\\w+-|llvm-|lto-)?[\\w+.]+(-[\\d.]+)?");
+
+  private static final MemoizedFunction<ProgramKind> NAME_CLASSIFIER =
       new MemoizedFunction<>(ProgramKind::matchPath);
+
+  private static final MemoizedFunction<ProgramKind> SYSTEM_CLASSIFIER =
+      new MemoizedFunction<>(path -> SYSTEM_PATH.matcher(path).matches() ? matchPath(path) : OTHER);
 
   private final Pattern pathPattern;
 
@@ -60,8 +70,17 @@ enum ProgramKind {
     this.pathPattern = Pattern.compile(pathPattern, Pattern.COMMENTS | Pattern.DOTALL);
   }
 
-  static ProgramKind classifyExecutable(String path) {
-    return CLASSIFIER.apply(path);
+  /** Reads no file, and returns {@link #OTHER} outside the distribution's directories. */
+  static ProgramKind classifySystemPath(String path) {
+    return SYSTEM_CLASSIFIER.apply(path);
+  }
+
+  /** Classifies the program that the task calls {@code path}. Can read its file {@code content}. */
+  static ProgramKind classifyExecutable(String path, Path content) {
+    ProgramKind kind = NAME_CLASSIFIER.apply(path);
+    return kind == classifySystemPath(path) || ToolSignatures.hasSignature(content, kind)
+        ? kind
+        : OTHER;
   }
 
   private static ProgramKind matchPath(String path) {

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Searches the text of a script for its use of clocks and traps. A false match costs only a rerun.
  */
 final class ScriptText {
+  private static final Pattern TRACER_NAME =
+      Pattern.compile(
+          "\\b(ptrace|gdb|gdbserver|lldb|[ls]trace|[gp]stack|gcore|eu-stack|py-spy)\\b");
+
   private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*#.*$");
 
   /** Also in other languages, because a shell script can contain their programs. */
@@ -117,6 +121,10 @@ final class ScriptText {
   boolean mayStartTimeout() {
     return findMatch(TIMEOUT_COMMAND).isPresent()
         || (source.contains("sleep") && findMatch(KILL_COMMAND).isPresent());
+  }
+
+  boolean namesTracer() {
+    return findMatch(TRACER_NAME).isPresent();
   }
 
   /** An alarm survives {@code exec}, after which no process shows that it has one. */

@@ -51,6 +51,34 @@ final class Scripts {
                     .findClockUse(scripts.stream().flatMap(Optional::stream).toList()));
   }
 
+  /** The command is searched from the first process, which may have replaced its shell. */
+  boolean namesTracer(Optional<NativeFile> traceeProgram) {
+    return processes.stream()
+            .limit(1)
+            .anyMatch(
+                process ->
+                    new HelperPrograms(process, processes)
+                        .namesTracer(new ScriptText(command), traceeProgram))
+        || processes.stream().anyMatch(process -> hasScriptWithTracer(process, traceeProgram));
+  }
+
+  private boolean hasScriptWithTracer(StoppedProcess process, Optional<NativeFile> traceeProgram) {
+    return switch (process.getKind()) {
+      case SHELL ->
+          listShellScripts(process).stream()
+              .flatMap(Optional::stream)
+              .anyMatch(
+                  script ->
+                      new HelperPrograms(process, processes).namesTracer(script, traceeProgram));
+      case PYTHON ->
+          readPythonScript(process)
+              .map(ScriptText::new)
+              .filter(ScriptText::namesTracer)
+              .isPresent();
+      default -> false;
+    };
+  }
+
   /** Without a pipe, a redirection or a substitution, the output of a command goes to the log. */
   private static String removeLoggedDates(String command) {
     return OUTPUT_CAPTURE.matcher(command).find()

@@ -40,7 +40,7 @@ final class StopObservers {
       return true;
     }
     ProgramKind kind =
-        ProgramKind.classifyExecutable(StoppedProcess.readLink(process.pid(), "exe"));
+        ProgramKind.classifySystemPath(StoppedProcess.readLink(process.pid(), "exe"));
     return kind == ProgramKind.SHELL ? process.isParent() : !kind.ignoresTime();
   }
 

@@ -34,12 +34,12 @@ final class StoppedProcess {
   private final ProcessTable table;
   private final Path directory;
   private final String executablePath;
-  private final ProgramKind kind;
   private final ThreadStatus status;
   private final long stopNanos;
   private final boolean stopConfirmed;
   private final Map<Integer, String> descriptorTargets = new HashMap<>();
   private final Map<Integer, SocketProperties> sockets = new HashMap<>();
+  private @Nullable ProgramKind kind;
   private @Nullable List<ThreadWait> waits;
   private @Nullable List<Integer> descriptorNumbers;
 
@@ -49,7 +49,6 @@ final class StoppedProcess {
     this.table = table;
     directory = Path.of("/proc/" + pid);
     executablePath = readLink(pid, "exe");
-    kind = ProgramKind.classifyExecutable(executablePath);
     status = new ThreadStatus(readText("status"));
     this.stopNanos = stopNanos;
   }
@@ -66,7 +65,11 @@ final class StoppedProcess {
     return getStatusNumber("PPid");
   }
 
+  /** The first call can read the executable. */
   ProgramKind getKind() {
+    if (kind == null) {
+      kind = ProgramKind.classifyExecutable(executablePath, directory.resolve("exe"));
+    }
     return kind;
   }
 

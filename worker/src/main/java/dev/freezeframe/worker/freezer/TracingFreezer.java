@@ -95,7 +95,8 @@ public final class TracingFreezer implements Freezer {
 
   @Override
   public synchronized boolean verifyStop() throws IOException {
-    if (tracer.isBusy() || (freezer.verifyStop() && !hasForeignTracer())) {
+    if (tracer.isBusy()
+        || (freezer.verifyStop() && !hasForeignTracer() && !tracer.mayHaveExecuted())) {
       return true;
     }
     hold = Optional.empty();
@@ -153,7 +154,9 @@ public final class TracingFreezer implements Freezer {
     if (obstacle.isPresent()) {
       throw new UntraceableProcessException(obstacle.get());
     }
-    Closeable release = releaseProcesses(candidate -> candidate == pid);
+    Closeable release =
+        addDebugger(
+            new TaskTracer.Debugger(candidate -> candidate == pid, /* mayContinue= */ false));
     try {
       Closeable permission = freezer.permitTracing(pid);
       return () -> {
@@ -172,9 +175,13 @@ public final class TracingFreezer implements Freezer {
    * so that a debugger can attach. Thread-safe, and blocks.
    */
   public Closeable releaseProcesses(IntPredicate pidFilter) throws IOException {
-    Closeable release = () -> changeHold(() -> tracer.removeDebugger(pidFilter));
+    return addDebugger(new TaskTracer.Debugger(pidFilter, /* mayContinue= */ true));
+  }
+
+  private Closeable addDebugger(TaskTracer.Debugger debugger) throws IOException {
+    Closeable release = () -> changeHold(() -> tracer.removeDebugger(debugger));
     try {
-      changeHold(() -> tracer.addDebugger(pidFilter));
+      changeHold(() -> tracer.addDebugger(debugger));
     } catch (IOException e) {
       release.close();
       throw e;

@@ -131,7 +131,7 @@ final class LinuxSandbox implements Sandbox {
                     cgroupFreezer.get(), rootSource, buffer, inspector::recordSignal)
                 : supervisor.coverUntaggedOrphans(new SignalFreezer(rootSource, buffer)),
             () -> listPids(new ProcessTable()),
-            new KnownProgramTraits(),
+            new KnownProgramTraits(attacher.getSpecification().command()),
             attachments);
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }

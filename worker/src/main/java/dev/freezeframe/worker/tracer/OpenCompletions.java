@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * The threads that stay traced until their call is complete. A thread has only one tracer, so a
- * completion is an interruption unless no process of the task has tried to attach during it.
+ * completion is an interruption if a process of the task may have tried to attach during it.
  */
 final class OpenCompletions {
   /** The state of the task when a completion began. */
@@ -41,16 +41,11 @@ final class OpenCompletions {
     this.interruptionListener = interruptionListener;
   }
 
-  /**
-   * Snapshots are too coarse for {@code dd} and {@code unzip}, which a stop alone may not disturb.
-   */
   void openCompletion(TaskThread thread, String callName, ProcessTable table) {
-    OptionalLong requestCount = attachments.findRequestCount();
-    if (completions.containsKey(thread)
-        || (requestCount.isEmpty()
-            && (traits.repeatsShortWrite(thread.pid()) || traits.repeatsShortRead(thread.pid())))) {
+    if (completions.containsKey(thread)) {
       return;
     }
+    OptionalLong requestCount = attachments.findRequestCount();
     String description =
         "%s was traced until the end of its %s, so that no debugger of the task could attach"
             .formatted(thread.describeProcess(table), callName);
@@ -87,7 +82,12 @@ final class OpenCompletions {
   }
 
   private void reportUnlessUnnoticed(Completion completion) {
-    if (!completion.baseline().equals(new RequestCount(attachments.findRequestCount()))) {
+    boolean mayBeNoticed =
+        switch (completion.baseline()) {
+          case RequestCount(OptionalLong count) -> !count.equals(attachments.findRequestCount());
+          case Processes(ProcessSnapshot initial) -> initial.hasEvidenceOfTracer();
+        };
+    if (mayBeNoticed) {
       interruptionListener.accept(completion.description());
     }
   }

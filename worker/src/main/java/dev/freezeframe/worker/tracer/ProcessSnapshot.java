@@ -9,9 +9,11 @@ import java.util.Map;
 
 /**
  * The processes of a task at one time. The worker cannot see that the kernel has refused another
- * tracer, but two snapshots can exclude that one has existed between them.
+ * tracer, but two snapshots show whether one can have existed between them.
+ *
+ * @param hasScriptWithTracer see {@link ProgramTraits#hasScriptWithTracer}
  */
-record ProcessSnapshot(Map<Integer, Entry> entries) {
+record ProcessSnapshot(Map<Integer, Entry> entries, boolean hasScriptWithTracer) {
   /** Counted from the field after the name in the {@code stat} file. */
   private static final int CHILD_FAULT_FIELD_INDEX = 8;
 
@@ -19,10 +21,15 @@ record ProcessSnapshot(Map<Integer, Entry> entries) {
    * One process.
    *
    * @param childFaultCount its {@code cminflt}, which grows whenever it reaps a child
-   * @param mayTrace whether it, or a child that {@code childFaultCount} omits, can call {@code
-   *     ptrace}
+   * @param ignoresChildren whether {@code childFaultCount} omits its children
+   * @param mayTrace whether it can call {@code ptrace}
    */
-  record Entry(String name, long childFaultCount, boolean exited, boolean mayTrace) {}
+  record Entry(
+      String name,
+      long childFaultCount,
+      boolean exited,
+      boolean ignoresChildren,
+      boolean mayTrace) {}
 
   /** A process cannot trace its own threads, so the program of {@code traceePid} is irrelevant. */
   static ProcessSnapshot readSnapshot(
@@ -41,29 +48,42 @@ record ProcessSnapshot(Map<Integer, Entry> entries) {
                 status.getField("Name"),
                 Long.parseLong(fields[CHILD_FAULT_FIELD_INDEX]),
                 exited,
-                (mayCallPtrace && !exited)
-                    || status.hasSignal("SigIgn", Signal.CHILD.getNumber())));
+                status.hasSignal("SigIgn", Signal.CHILD.getNumber()),
+                mayCallPtrace && !exited));
       }
     }
-    return new ProcessSnapshot(entries);
+    return new ProcessSnapshot(entries, traits.hasScriptWithTracer(pids, traceePid));
   }
 
-  /**
-   * Returns whether a process may have called {@code ptrace} since {@code earlier}. The program of
-   * one that has ended is unknown, unless it is a zombie that still has its earlier name.
-   */
+  boolean hasEvidenceOfTracer() {
+    return hasScriptWithTracer || hasPossibleTracer();
+  }
+
+  /** Returns whether a process may have called {@code ptrace} since {@code earlier}. */
   boolean mayHaveHadTracer(ProcessSnapshot earlier) {
+    return hasPossibleTracer()
+        || earlier.hasPossibleTracer()
+        || ((hasScriptWithTracer || earlier.hasScriptWithTracer) && mayHaveLostProcess(earlier));
+  }
+
+  private boolean hasPossibleTracer() {
+    return entries.values().stream().anyMatch(Entry::mayTrace);
+  }
+
+  /** The program of an ended process is unknown, unless it is a zombie with its earlier name. */
+  private boolean mayHaveLostProcess(ProcessSnapshot earlier) {
     if (!entries.keySet().containsAll(earlier.entries.keySet())) {
       return true;
     }
-    var absent = new Entry("", 0, /* exited= */ false, /* mayTrace= */ false);
+    var absent =
+        new Entry("", 0, /* exited= */ false, /* ignoresChildren= */ false, /* mayTrace= */ false);
     return entries.entrySet().stream()
         .anyMatch(
             process -> {
               Entry current = process.getValue();
               Entry previous = earlier.entries.getOrDefault(process.getKey(), absent);
-              return current.mayTrace()
-                  || previous.mayTrace()
+              return current.ignoresChildren()
+                  || previous.ignoresChildren()
                   || current.childFaultCount() != previous.childFaultCount()
                   || (current.exited() && !current.name().equals(previous.name()));
             });

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.tracer;
 
+import java.util.List;
+
 /** What is known about the program of the process {@code pid}. Every method can block. */
 public interface ProgramTraits {
   /** Returns whether it repeats an {@code epoll_wait} that fails with {@code EINTR}. */
@@ -13,4 +15,10 @@ public interface ProgramTraits {
 
   /** Returns whether it can call {@code ptrace} without starting another program. */
   boolean mayCallPtrace(int pid);
+
+  /**
+   * Returns whether a script of the task with the processes {@code pids} names a tracer for {@code
+   * traceePid}.
+   */
+  boolean hasScriptWithTracer(List<Integer> pids, int traceePid);
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The thread that traces one sandbox, from its first stop. The kernel accepts ptrace requests only
@@ -33,8 +34,16 @@ public final class TaskTracer implements AutoCloseable {
 
   private static final long STOPPING = -1;
 
+  /**
+   * A debugger that may attach to the processes that match {@code pidFilter}.
+   *
+   * @param mayContinue false for the worker's own, which only reads
+   */
+  public record Debugger(IntPredicate pidFilter, boolean mayContinue) {}
+
   private final Supplier<TraceeSet> traceeSetFactory;
   private final OpenCompletions completions;
+  private final ReleasedThreads releasedThreads = new ReleasedThreads();
   private final BlockingQueue<Runnable> requests = new LinkedBlockingQueue<>();
   private final AtomicInteger pendingRequestCount = new AtomicInteger();
   private final CompletableFuture<String> interruption = new CompletableFuture<>();
@@ -46,8 +55,8 @@ public final class TaskTracer implements AutoCloseable {
   private volatile boolean closed;
   private Optional<TraceeSet> tracees = Optional.empty();
 
-  /** One filter of PIDs for each debugger that may attach. Only the tracer thread uses these. */
-  private final List<IntPredicate> debuggerFilters = new ArrayList<>();
+  /** Only the tracer thread uses these. */
+  private final List<Debugger> debuggers = new ArrayList<>();
 
   private boolean debuggerUsed;
   private boolean holding;
@@ -63,7 +72,14 @@ public final class TaskTracer implements AutoCloseable {
       AttachmentCounter attachments) {
     completions = new OpenCompletions(pidSource, traits, attachments, this::recordInterruption);
     traceeSetFactory =
-        () -> new TraceeSet(pidSource, usesSignals, traits, completions, this::recordInterruption);
+        () ->
+            new TraceeSet(
+                pidSource,
+                usesSignals,
+                traits,
+                completions,
+                releasedThreads,
+                this::recordInterruption);
   }
 
   /** Suspends the completion of calls. Must precede the freezer's first signal. */
@@ -81,6 +97,7 @@ public final class TaskTracer implements AutoCloseable {
         false,
         () -> {
           holding = true;
+          releasedThreads.clear();
           return applyHold();
         });
   }
@@ -90,20 +107,20 @@ public final class TaskTracer implements AutoCloseable {
     return submitRequest(Optional.empty(), () -> getTracees().findAttachmentObstacle(pid));
   }
 
-  /** Leaves the processes that match {@code pidFilter} untraced during stops. */
-  public CompletableFuture<Boolean> addDebugger(IntPredicate pidFilter) {
+  /** Leaves the processes of {@code debugger} untraced during stops. */
+  public CompletableFuture<Boolean> addDebugger(Debugger debugger) {
     return submitRequest(
         false,
         () -> {
           debuggerUsed = true;
-          debuggerFilters.add(pidFilter);
+          debuggers.add(debugger);
           return holding && applyHold();
         });
   }
 
   /** Undoes {@link #addDebugger}. Both have the result of {@link #holdThreads}. */
-  public CompletableFuture<Boolean> removeDebugger(IntPredicate pidFilter) {
-    return submitRequest(false, () -> debuggerFilters.remove(pidFilter) && holding && applyHold());
+  public CompletableFuture<Boolean> removeDebugger(Debugger debugger) {
+    return submitRequest(false, () -> debuggers.remove(debugger) && holding && applyHold());
   }
 
   /**
@@ -115,6 +132,7 @@ public final class TaskTracer implements AutoCloseable {
             false,
             () -> {
               holding = false;
+              releasedThreads.clear();
               if (debuggerUsed) {
                 getTracees().discardAttachmentSignals();
               }
@@ -141,6 +159,11 @@ public final class TaskTracer implements AutoCloseable {
     return pendingRequestCount.get() > 0;
   }
 
+  /** Returns whether a thread that was left to a debugger can have executed since the hold. */
+  public boolean mayHaveExecuted() {
+    return releasedThreads.wasAnyScheduled();
+  }
+
   /** Describes the first call that a stop can have changed. It is set before that call returns. */
   public Optional<String> findInterruption() {
     return interruption.isDone() ? Optional.of(interruption.join()) : Optional.empty();
@@ -156,12 +179,18 @@ public final class TaskTracer implements AutoCloseable {
 
   private boolean applyHold() {
     boolean complete = getTracees().holdThreads(() -> closed);
-    if (debuggerFilters.isEmpty()) {
+    if (debuggers.isEmpty()) {
       return complete;
     }
     getTracees()
-        .releaseProcesses(pid -> debuggerFilters.stream().anyMatch(filter -> filter.test(pid)));
+        .releaseProcesses(
+            pid -> findDebuggers(pid).findAny().isPresent(),
+            pid -> findDebuggers(pid).allMatch(Debugger::mayContinue));
     return false;
+  }
+
+  private Stream<Debugger> findDebuggers(int pid) {
+    return debuggers.stream().filter(debugger -> debugger.pidFilter().test(pid));
   }
 
   private synchronized TraceeSet getTracees() {

@@ -40,6 +40,7 @@ final class TraceeSet {
   private final Supplier<List<Integer>> pidSource;
   private final IntPredicate usesSignals;
   private final Consumer<String> interruptionListener;
+  private final ReleasedThreads releasedThreads;
   private final Ptrace ptrace = new Ptrace();
   private final ProcessTable table = new ProcessTable();
   private final Tracee.Context context;
@@ -53,9 +54,11 @@ final class TraceeSet {
       IntPredicate usesSignals,
       ProgramTraits traits,
       OpenCompletions completions,
+      ReleasedThreads releasedThreads,
       Consumer<String> interruptionListener) {
     this.pidSource = pidSource;
     this.usesSignals = usesSignals;
+    this.releasedThreads = releasedThreads;
     this.interruptionListener = interruptionListener;
     context =
         new Tracee.Context(
@@ -136,8 +139,11 @@ final class TraceeSet {
     }
   }
 
-  /** Leaves the stopped processes that match {@code pidFilter} to the freezer alone. */
-  void releaseProcesses(IntPredicate pidFilter) {
+  /**
+   * Leaves the stopped processes that match {@code pidFilter} to the freezer alone. Those that also
+   * match {@code mayBeContinued} are added to the {@link ReleasedThreads}.
+   */
+  void releaseProcesses(IntPredicate pidFilter, IntPredicate mayBeContinued) {
     waitForTraps(RELEASE_TIMEOUT);
     List<Tracee> released =
         listHeldTracees().stream()
@@ -151,6 +157,10 @@ final class TraceeSet {
       }
     }
     detachIntoStop(released, RELEASE_TIMEOUT);
+    released.stream()
+        .map(Tracee::getThread)
+        .filter(thread -> mayBeContinued.test(thread.pid()) && usesSignals.test(thread.pid()))
+        .forEach(releasedThreads::addThread);
   }
 
   /**
@@ -208,6 +218,7 @@ final class TraceeSet {
         if (tracees.containsKey(thread) || !visitedThreads.add(thread) || !filter.test(thread)) {
           continue;
         }
+        releasedThreads.removeThread(thread);
         if (ptrace.trySeize(thread.threadId())) {
           tracees.put(thread, new Tracee(thread, context));
           seizedAny = true;

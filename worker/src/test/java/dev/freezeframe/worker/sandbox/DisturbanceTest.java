@@ -392,8 +392,7 @@ class DisturbanceTest {
     List<TestTask> tasks =
         List.of(
             addCase("plain untimed_epoll; echo >ended", UNDISTURBED),
-            addCase(
-                "plain large_write; echo >ended", ".* was traced until the end of its write, .*"));
+            addCase("plain large_write; echo >ended", UNDISTURBED));
 
     for (int cycle = 0; cycle < 2; cycle++) {
       waitUntilBlocked();

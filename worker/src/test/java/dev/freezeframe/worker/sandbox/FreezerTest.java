@@ -235,6 +235,45 @@ class FreezerTest {
   }
 
   @Test
+  void reportsProcessThatADebuggerHasContinuedBetweenTwoVerifications() throws Exception {
+    assumeTrue(!kind.cgroup, "a debugger cannot continue a frozen cgroup");
+    fixture.policy = SchedulingPolicy.NORMAL;
+    TestTask task = fixture.launchTask("while :; do echo >>heartbeat; done");
+    task.waitForHeartbeat();
+    var listener = new RecordingListener();
+    task.stopSandbox(listener);
+    long initialCount = task.getHeartbeatCount();
+
+    try (var _ = task.sandbox().permitDebuggers(_ -> true)) {
+      LauncherFixture.sendSignal("CONT", task.listPids().getFirst());
+      waitUntil(() -> task.getHeartbeatCount() > initialCount);
+    }
+
+    assertThat(listener.takeEvent()).isEqualTo("continued");
+    assertThat(listener.takeEvent()).isEqualTo("stopped");
+    task.assertNoHeartbeat();
+  }
+
+  @Test
+  void backtraceBesideAnUnusedPermissionIsNotTakenForExecution() throws Exception {
+    fixture.policy = SchedulingPolicy.NORMAL;
+    TestTask task = fixture.launchTask("sleep 600 | while :; do echo >>heartbeat; done");
+    task.waitForHeartbeat();
+    var listener = new RecordingListener();
+    task.stopSandbox(listener);
+
+    try (var _ = task.sandbox().permitDebuggers(_ -> true)) {
+      for (int pid : task.listPids()) {
+        task.sandbox().permitTracing(pid).close();
+      }
+    }
+    // This includes a verification of the stop.
+    Thread.sleep(1500);
+
+    assertThat(listener.events).isEmpty();
+  }
+
+  @Test
   void continueSignalLetsNoParentExecuteThatWaitsInVfork() throws Exception {
     assumeTrue(!kind.cgroup, "SIGCONT does not affect a frozen cgroup");
     // The child blocks in the open of the FIFO, before its exec.

@@ -85,6 +85,22 @@ class InterruptedCallTest {
     assertUndisturbedSuccess(task);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"gen-cpp", "make", "bin/cc", "bin/sh"})
+  void programWithTheNameOfAToolGetsItsFullCount(String path) throws Exception {
+    TestTask task =
+        fixture.launchTask("mkdir bin; cp %s %2$s; exec ./%2$s write".formatted(program, path));
+    waitForHeartbeatOrExit(task, 1);
+
+    for (int gate = 1; gate <= GATE_COUNT; gate++) {
+      task.stopSandbox();
+      task.sandbox().thaw();
+      openGate(task, gate);
+    }
+
+    assertUndisturbedSuccess(task);
+  }
+
   @Test
   void thawBeforeTheConfirmationCompletesTheCallToo() throws Exception {
     TestTask task = launchBlockedTransfer("write");
@@ -155,13 +171,35 @@ class InterruptedCallTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "/bin/true; exec cat >/dev/null",
+        "strace -V >/dev/null; exec cat >/dev/null",
         "exec python3 -c 'import ctypes, sys; sys.stdin.buffer.read()'",
         // The writer is still blocked when the command ends.
-        "exec 3<&0; sleep 600 <&3 >/dev/null 2>&1 & kill -KILL $$"
+        "strace -V; exec 3<&0; sleep 600 <&3 >/dev/null 2>&1 & kill -KILL $$"
       })
   void completionBesideAPossibleTracerDisturbs(String readerCommand) throws Exception {
     TestTask task = launchWriter("perl -e 'syswrite(STDOUT, q(x) x 1e6)'", readerCommand);
+
+    stopAndContinueReader(task);
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("so that no debugger of the task could attach");
+  }
+
+  @Test
+  void completionOfAStandardToolBesideADebuggerDisturbs() throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            """
+            seq 300000 >rows; /usr/bin/python3 -m zipfile -c rows.zip rows
+            mkfifo fifo; unzip -p rows.zip >fifo & writer=$!
+            # Each write is as large as the pipe, so the second one now transfers only a part.
+            exec <fifo; head -c 8192 >/dev/null
+            until grep -q 'State:.S' /proc/$writer/status; do :; done
+            until [ -e end ]; do echo >>heartbeat; done
+            gdb -nx -batch -p $writer </dev/null; cat >/dev/null; wait
+            """);
+    waitForHeartbeatOrExit(task, 1);
 
     stopAndContinueReader(task);
 

@@ -25,7 +25,7 @@ class CallJudgeTest {
     Process process = new ProcessBuilder("/usr/bin/" + program, option, argument).start();
     try {
       var thread = new TaskThread((int) process.pid(), (int) process.pid());
-      var judge = new CallJudge(new ProcessTable(), new KnownProgramTraits());
+      var judge = new CallJudge(new ProcessTable(), new KnownProgramTraits(program));
       Path callFile = Path.of("/proc/" + process.pid(), "syscall");
       await()
           .atMost(Duration.ofMinutes(1))

@@ -1,0 +1,55 @@
+package dev.freezeframe.worker.tracer;
+
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ThreadStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The stopped threads that are left to a user's debugger. One that the debugger has continued and
+ * stopped again looks unchanged, except for its count of context switches. Thread-safe.
+ */
+final class ReleasedThreads {
+  private final ProcessTable table = new ProcessTable();
+  private final Map<TaskThread, List<String>> schedulerStates = new HashMap<>();
+  private boolean threadScheduled;
+
+  /** {@code thread} must be in a signal stop. */
+  synchronized void addThread(TaskThread thread) {
+    // A thread shows its stop before its last switch. This read waits until it has left the CPU.
+    table.readText(thread.pid(), "task/" + thread.threadId() + "/syscall");
+    schedulerStates.put(thread, readSchedulerState(thread));
+  }
+
+  /** Must precede the worker's own attachment, which also schedules {@code thread}. */
+  synchronized void removeThread(TaskThread thread) {
+    if (schedulerStates.containsKey(thread)) {
+      threadScheduled |= wasScheduled(thread);
+      schedulerStates.remove(thread);
+    }
+  }
+
+  /** Returns whether any thread has had a CPU while it was released, since {@link #clear}. */
+  synchronized boolean wasAnyScheduled() {
+    return threadScheduled || schedulerStates.keySet().stream().anyMatch(this::wasScheduled);
+  }
+
+  synchronized void clear() {
+    schedulerStates.clear();
+    threadScheduled = false;
+  }
+
+  private boolean wasScheduled(TaskThread thread) {
+    return !readSchedulerState(thread).equals(schedulerStates.get(thread));
+  }
+
+  /** The counts grow only when the thread leaves the CPU. */
+  private List<String> readSchedulerState(TaskThread thread) {
+    ThreadStatus status = thread.readStatus(table);
+    return List.of(
+        status.getField("State"),
+        status.getField("voluntary_ctxt_switches"),
+        status.getField("nonvoluntary_ctxt_switches"));
+  }
+}
