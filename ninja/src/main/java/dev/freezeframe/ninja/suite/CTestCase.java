@@ -17,6 +17,10 @@ record CTestCase(
     return properties.getOrDefault(property, List.of());
   }
 
+  double getCost() {
+    return listValues("COST").stream().mapToDouble(Double::parseDouble).findFirst().orElse(0);
+  }
+
   boolean isEnabled() {
     return !listValues("DISABLED").contains("true");
   }

@@ -2,6 +2,7 @@ package dev.freezeframe.ninja.suite;
 
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.TaskPlan;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class CTestTasks {
   private final TestPlan plan;
   private final CTestCommand command;
   private final Map<String, List<CTestCase>> pendingGroupsByTest = new HashMap<>();
+  private final Map<String, Integer> numbersByTest = new HashMap<>();
 
   /** For a group of disabled tests, which has no task, the tasks that it would follow. */
   private final Map<String, Set<Integer>> tasksByTest = new HashMap<>();
@@ -34,7 +36,11 @@ final class CTestTasks {
     for (List<CTestCase> group : CTestGroups.groupTests(tests)) {
       group.forEach(test -> tasks.pendingGroupsByTest.put(test.name(), group));
     }
-    tests.forEach(test -> tasks.addGroupOf(test.name()));
+    tests.forEach(test -> tasks.numbersByTest.putIfAbsent(test.name(), test.number()));
+    // The order of the tasks is that of a serial ctest.
+    tests.stream()
+        .sorted(Comparator.comparingDouble(CTestCase::getCost).reversed())
+        .forEach(test -> tasks.addGroupOf(test.name()));
   }
 
   /** Adds a pending group after the groups on which it depends. */
@@ -46,7 +52,11 @@ final class CTestTasks {
     group.forEach(test -> pendingGroupsByTest.remove(test.name()));
     Set<Integer> dependencies = new TreeSet<>(List.of(plan.getTargetsTask()));
     for (CTestCase test : group) {
-      for (String earlierTest : test.listValues("DEPENDS")) {
+      List<String> earlierTests =
+          test.listValues("DEPENDS").stream()
+              .sorted(Comparator.comparingInt(name -> numbersByTest.getOrDefault(name, 0)))
+              .toList();
+      for (String earlierTest : earlierTests) {
         addGroupOf(earlierTest);
         dependencies.addAll(tasksByTest.getOrDefault(earlierTest, Set.of()));
       }

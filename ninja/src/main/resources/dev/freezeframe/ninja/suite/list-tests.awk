@@ -1,6 +1,6 @@
 # Reads the listing of "ctest --show-only=json-v1", which has one key or element on each line, and
 # writes these files to the directory in the variable "directory":
-#   independent          one name on each line
+#   independent          one name on each line, in the order of a serial ctest
 #   independent-numbers  on each line the argument of "ctest -I" for a name, a space and that name
 #   constrained          the name of the first test with an order, a lock or a fixture
 #   constrained-numbers  the argument of "ctest -I" for all such tests
@@ -38,6 +38,16 @@ function read_string(    text, decoded, start, size) {
   return (decoded text) == "" ? "\"\"" : decoded text
 }
 
+# Keeps the names in a stable order of descending cost.
+function insert_independent_name(name, cost,    position) {
+  for (position = ++independent_count; position > 1 && independent_costs[position - 1] < cost; position--) {
+    independent_names[position] = independent_names[position - 1]
+    independent_costs[position] = independent_costs[position - 1]
+  }
+  independent_names[position] = name
+  independent_costs[position] = cost
+}
+
 /^  "/ { is_in_tests = $1 == "\"tests\"" }
 !is_in_tests { next }
 /^      "name" : / { names[++test_count] = read_string() }
@@ -49,6 +59,7 @@ function read_string(    text, decoded, start, size) {
   if (property ~ /^(DEPENDS|FIXTURES_[A-Z]+|RESOURCE_LOCK|RUN_SERIAL)$/)
     is_constrained[names[test_count]] = 1
 }
+/^          "value" : / && property == "COST" { costs[test_count] = $3 + 0 }
 /^            "/ && property == "DEPENDS" { is_constrained[read_string()] = 1 }
 
 END {
@@ -68,7 +79,7 @@ END {
       printf ",%d", number > (directory "/constrained-numbers")
     } else if (!(number in is_disabled)) {
       if (!(name in numbers))
-        independent_names[++independent_count] = name
+        insert_independent_name(name, costs[number] + 0)
       numbers[name] = numbers[name] "," number
     }
   }

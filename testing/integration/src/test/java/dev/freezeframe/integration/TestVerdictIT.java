@@ -229,6 +229,32 @@ class TestVerdictIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "third PROPERTIES COST 0.5, false, third first second",
+    "third PROPERTIES COST 0.5, true, third first second",
+    "first PROPERTIES COST -1, true, second third first",
+    "first PROPERTIES DEPENDS \"third;second\", false, second third first"
+  })
+  void testsFollowTheOrderOfCtestRatherThanThatOfTheirDefinition(
+      String properties, boolean isDiscovered, String expectedOrder) throws IOException {
+    project.writeFile("empty.cmake", "");
+    configureCmake(
+        "Ninja",
+        """
+        foreach(name first second third)
+          add_test(${name} sh -c "echo ${name} >>order")
+        endforeach()
+        set_tests_properties(%s)
+        %s
+        """
+            .formatted(properties, isDiscovered ? INCLUDE_EMPTY_FILE : ""));
+
+    project.buildTargets("--test");
+
+    assertThat(project.resolveOutput("order")).hasContent(expectedOrder.replace(' ', '\n'));
+  }
+
   @Test
   void writersOfOneFileKeepTheirOrderIfTheFirstFinishesLast() throws IOException {
     TaskProbe probe = cluster.createProbe();
