@@ -223,6 +223,28 @@ class DisturbedAttemptIT {
     assertDeadlineIsMetAfterSubsecondPauses();
   }
 
+  @Test
+  @KnownIssue("short-pauses-shorten-countdown-loop")
+  void shortPausesChangeNoResultThroughALoopOfSleeps() throws InterruptedException {
+    String script =
+        """
+        (wait_for_gate end; : >done) &
+        for index in 1 2 3 4; do [ -e done ] || { sleep 1.5 & echo >>$PROBE/ready; wait $!; }; done
+        if [ -e done ]; then printf complete; else printf truncated; fi >result
+        echo >>$PROBE/ready; wait
+        """;
+    workflow.addTask("test", probe.createCommand(script)).outputs("result");
+    TestRun run = workflow.submit();
+
+    for (int index = 1; index <= 4; index++) {
+      probe.waitForLines("ready", index);
+      holdPause(run, Duration.ofMillis(1500));
+    }
+    probe.waitForLines("ready", 5);
+
+    assertDeadlineIsMet(run);
+  }
+
   private void assertDeadlineIsMetAfterSubsecondPauses() throws InterruptedException {
     TestRun run = workflow.submit();
     probe.waitForLines("ready", 1);

@@ -171,7 +171,17 @@ class FrozenTimeIT {
         """)
         .sendsTo("receiver");
     workflow.addTask("receiver", probe.createCommand("wait_for_gate end"));
+    // Short pauses add up for the scripts of a task without channels only if they read a clock.
+    workflow.addTask(
+        "clock-free",
+        probe.createCommand(
+            """
+            echo >>$PROBE/ready
+            python3 -c 'import os, sys, time
+            while not os.path.exists(sys.argv[1]): time.sleep(0.02)' $PROBE/end.gate
+            """));
     TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
 
     for (int index = 0; index < 20; index++) {
       probe.waitForHeartbeats("python");

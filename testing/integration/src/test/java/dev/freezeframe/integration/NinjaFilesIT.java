@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -35,6 +36,22 @@ class NinjaFilesIT {
   @Test
   void undeclaredChangesReachDescendantsAndTheBuildDirectory() throws IOException {
     checkUndeclaredChanges(project);
+  }
+
+  @Test
+  @KnownIssue("write-separates-large-hard-link")
+  void writeShowsThroughAnUndeclaredHardLinkOfALargeFile() throws IOException {
+    project.writeManifest(
+        """
+        build linked: sh
+          c = seq 300000 > first && ln first second && touch linked
+        build last-line: sh linked
+          c = echo appended >> first && tail -n 1 second > last-line
+        """);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("last-line")).hasContent("appended");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -154,6 +155,21 @@ class ToolchainIT {
       assertThat(build.onExit().join().exitValue()).as(output).isZero();
     }
     assertThat(readOutputs()).containsExactly("old\n");
+  }
+
+  @Test
+  @KnownIssue("script-mixes-program-versions")
+  void tasksUseOneVersionOfAProgramThatOnlyAScriptStarts() throws IOException {
+    project.writeFile("wrapper.sh", "sleep 1; translate\n");
+    project.writeManifest(
+        IntStream.range(0, TASK_COUNT)
+            .mapToObj("build out%1$d: sh ../wrapper.sh\n  c = sh ../wrapper.sh > out%1$d\n"::formatted)
+            .collect(Collectors.joining()));
+    restartWorker("worker-1", "new");
+
+    project.runNinja().expectSuccess();
+
+    assertThat(readOutputs()).hasSize(1);
   }
 
   /** Applies to the client, and to the nodes that start later. */
