@@ -1,0 +1,53 @@
+# Audit of the documents' promises and caveats
+
+At commit 897d5b6f a model listed every promise in the documents, 14 contradictions between them, and 58 caveats. A model reviewer compared
+that list with the documents after the fixes. This was reading, except for the three new known issues, which tests reproduce.
+
+## Contradictions
+
+| Subject | Outcome |
+| --- | --- |
+| Redirects | Both pages now say that a client follows one to a leader that a configured replica names. |
+| A pause changes no result | The promise stays. Its exceptions are known issues. |
+| An outage reruns nothing | A right result comes first, so the promise names the disturbed task as an exception. |
+| Progress with a quorum | The promise stays, and `restart-with-one-replica-down-has-no-leader` is a known issue. |
+| Process groups when a worker dies | The table and the promise agree. |
+| The state `lost` | Added to the HTTP API's list. |
+| The cut of a frozen run can be read | `frozen` now waits for the backup. What remains is `cut-has-one-copy-without-a-peer`. |
+| The blob store's version | It is 3. The internals said 2. |
+| Compilers do not mix | The fallback is deleted. What remains is `script-mixes-program-versions`. |
+| A result that saw a full disk is discarded | The promise stays. Its exceptions are known issues. |
+| Distinct PIDs | A [design limit](task-pids.md): the PIDs are finite, so a task can outgrow its range. No test shows a collision. |
+| No task reads a key | True with namespaces, which are now required by default. What remains is `task-without-namespaces-reads-credentials`. |
+| Build directories open as they are | They do. The upgrade steps say that the first build is a full one. |
+| The bound on reruns | It now also names lost artifacts and the order of writers, which a right result requires. |
+
+## Caveats under default settings
+
+| Outcome | Caveats |
+| --- | --- |
+| Fixed, and gone from the documents | A message lost by an interrupted `receive`; unread copies never checked; success with lost final outputs; one copy of a superseded log; outputs missing after an interrupted download; a sandbox deleted under a shell; a toolchain that changes on every worker; a test that misses an unnamed output; credentials in large files; a readable join token; a revoked token's open sessions |
+| Narrowed, and known issues | Deadlines missed in short pauses; brief disk shortages; killed background jobs; keys without namespaces |
+| New known issues | [A loop of sleeps](bugs/short-pauses-shorten-countdown-loop.md), [programs that scripts start](bugs/script-mixes-program-versions.md), [large hard links](bugs/write-separates-large-hard-link.md) |
+| By design: the user asks for it | `exec` edits a frozen task; a command without an epoch; a local cluster's simulated machines; `cache: true` |
+| By design: stated limits | The middle of a log over 64 MiB; retention; the number and age of failed sandboxes; nothing is rebuilt for a finished run that has lost both copies |
+| By design: tasks run on other machines | Writes outside the uploaded directories; owners, attributes and directory order; files that describe the machine; serial tests beside others, each in its own sandbox |
+| By design: the security model | Roles apply to the whole cluster; other programs' secrets are uploaded; tokens do not expire; certificates cannot be revoked |
+
+## Promises that gave way to others
+
+- More tasks run again after a pause: those in a call of the task API, programs that start others, and scripts that read a clock after many short pauses.
+- A receiver whose `receive` has timed out is no longer spared by a restart, and a drain can restart a receiver that holds its sender's memory.
+- An edit of an undeclared source no longer reruns an edge that has changed that file. That is what `ninja` does.
+
+## Limits without a test
+
+- Before Linux 6.15, an alarm that expires after the resume can go unnoticed. The test machines have a later kernel.
+- An observed task can get `EINTR` from a signal that the worker does not track.
+- A machine that wakes after it was suspended and fenced can execute superseded processes briefly.
+
+## Checkers
+
+`DisturbedAttempts` follows the product's rule, so it accepts more than at 897d5b6f: two long stops that add up, a stall, and an attempt that was
+killed before its next heartbeat. On one host, recorded process lifetimes bound each of these, and a partition counts as no stall. It stays looser on
+separate machines, and for an attempt whose processes the monitor has not seen.
