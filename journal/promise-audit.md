@@ -13,7 +13,7 @@ that list with the documents after the fixes. This was reading, except for the t
 | Progress with a quorum | The promise stays, and `restart-with-one-replica-down-has-no-leader` is a known issue. |
 | Process groups when a worker dies | The table and the promise agree. |
 | The state `lost` | Added to the HTTP API's list. |
-| The cut of a frozen run can be read | `frozen` now waits for the backup. What remains is `cut-has-one-copy-without-a-peer`. |
+| The cut of a frozen run can be read | The promise stays. The loss of a worker before its backup is a known issue. |
 | The blob store's version | It is 3. The internals said 2. |
 | Compilers do not mix | The fallback is deleted. What remains is `script-mixes-program-versions`. |
 | A result that saw a full disk is discarded | The promise stays. Its exceptions are known issues. |

@@ -163,7 +163,8 @@ class ToolchainIT {
     project.writeFile("wrapper.sh", "sleep 1; translate\n");
     project.writeManifest(
         IntStream.range(0, TASK_COUNT)
-            .mapToObj("build out%1$d: sh ../wrapper.sh\n  c = sh ../wrapper.sh > out%1$d\n"::formatted)
+            .mapToObj(
+                "build out%1$d: sh ../wrapper.sh\n  c = sh ../wrapper.sh > out%1$d\n"::formatted)
             .collect(Collectors.joining()));
     restartWorker("worker-1", "new");
 
