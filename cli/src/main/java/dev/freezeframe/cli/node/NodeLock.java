@@ -41,7 +41,8 @@ final class NodeLock {
       }
       Thread.sleep(LOCK_RETRY_INTERVAL);
     }
-    channel.truncate(0).write(US_ASCII.encode(ProcessHandle.current().pid() + "\n"));
+    // Truncating first would free a block that a full disk does not give back.
+    channel.truncate(channel.write(US_ASCII.encode(ProcessHandle.current().pid() + "\n")));
     channel.lock(PUBLISHED_OFFSET, 1, false);
     return channel;
   }

@@ -88,6 +88,34 @@ final class FaultyDisk implements AutoCloseable {
     expectSuccess("fsfreeze %s \"$1\"".formatted(isStalled ? "--freeze" : "--unfreeze"));
   }
 
+  /** Takes every free inode. */
+  void fillFreeInodes() {
+    expectSuccess(
+        """
+        cd "$(mktemp -d "$1/inodes-XXXXXX" || echo "$1")"
+        seq "$(stat -f -c %d .)" | xargs -r touch
+        """);
+  }
+
+  /** Takes every free block with files of {@code directory}, and overdraws ext4's own reserve. */
+  void overfillFromDirectory(Path directory) {
+    expectSuccess(
+        """
+        python3 -c 'import os, sys
+        os.chdir(sys.argv[1])
+        for index in range(400):
+            descriptor = os.open(str(index), os.O_WRONLY | os.O_CREAT)
+            for block in range(6):
+                os.pwrite(descriptor, bytes(4096), block << 20)
+            os.close(descriptor)
+        space = os.statvfs(".")
+        os.posix_fallocate(os.open("last", os.O_WRONLY | os.O_CREAT), 0, space.f_bavail * space.f_frsize)
+        ' "%s" || true
+        sync -f "$1"
+        """
+            .formatted(directory));
+  }
+
   void restoreFreeSpace() {
     expectSuccess("rm \"$1/filler\"; sync -f \"$1\"");
   }

@@ -7,12 +7,14 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.UploadPlan;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +84,45 @@ class FullWorkerIT {
 
       cluster.killNode("worker-2");
       assertThat(run.readArtifact("app").lines()).hasSize(100_000);
+    }
+  }
+
+  @Test
+  void workerStartsWithoutFreeInodes() throws IOException {
+    try (TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 1).start();
+        FaultyDisk disk = mountDisk(cluster)) {
+      cluster.killNode(FULL_WORKER);
+      disk.fillFreeInodes();
+
+      cluster.start();
+
+      assertThat(cluster.getProcess(FULL_WORKER).isAlive()).isTrue();
+    }
+  }
+
+  /** The whole node directory is on the disk, so {@code node.pid} cannot get a new block either. */
+  @Test
+  void workerStartsAndDeletesTheTaskThatHasFilledItsDisk() throws IOException {
+    try (TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 1).start()) {
+      cluster.terminateNode(FULL_WORKER);
+      Path directory = cluster.getDirectory().resolve(FULL_WORKER);
+      Path original = cluster.createDirectory("original").resolve(FULL_WORKER);
+      Files.move(directory, original);
+      try (var disk = new FaultyDisk(backingDirectory, directory)) {
+        CommandRunner.forProgram("cp").run("-a", original + "/.", directory).expectSuccess();
+        // Its log would need space too.
+        Files.delete(directory.resolve("node.log"));
+        Files.createSymbolicLink(directory.resolve("node.log"), original.resolve("node.log"));
+        cluster.start();
+        cluster.killNode(FULL_WORKER);
+        Path sandbox = Files.createDirectories(directory.resolve("data/attempts/1/work"));
+        disk.overfillFromDirectory(sandbox);
+
+        cluster.start();
+
+        assertThat(sandbox).doesNotExist();
+        cluster.terminateNode(FULL_WORKER);
+      }
     }
   }
 

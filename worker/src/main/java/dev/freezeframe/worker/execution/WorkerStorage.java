@@ -60,6 +60,8 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
       throws IOException {
     this.client = new StorageClient(transport.getRpcClient());
     this.leader = new LeaderClient(transport.getRpcClient());
+    // Before the store needs space, because it deletes the files of earlier tasks.
+    this.scratchDirectories = new ScratchDirectories(dataDirectory.resolve("attempts"));
     this.store =
         BlobStore.open(
             dataDirectory.resolve("blobs"), config.diskQuotaBytes(), new LinuxFileAdvisor());
@@ -68,7 +70,6 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     this.diskMonitor = new DiskMonitor(store.getSpace(), dataDirectory);
     this.saver = new BundleSaver(store, pins, client, leader, config.address());
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
-    this.scratchDirectories = new ScratchDirectories(dataDirectory.resolve("attempts"));
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins, incarnation);
     this.scrubber =
         new BackgroundLoop(Thread.ofVirtual().name("scrubber"), new Scrubber(store, pins)::runStep);
