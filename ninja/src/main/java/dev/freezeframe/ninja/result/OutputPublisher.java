@@ -205,7 +205,7 @@ public final class OutputPublisher {
     addMessage(
         messages,
         revertedPaths,
-        "edges that ninja would not have run have undone edits of sources, and the edits were kept: %s. Build again to use them");
+        "edges that ninja would not have run have undone edits of sources or repeated a change of them, and the local versions were kept: %s. Build again to use them");
     addMessage(
         messages,
         repatchedPaths,

@@ -1,6 +1,7 @@
 package dev.freezeframe.ninja.result;
 
 import static dev.freezeframe.action.SourceReplacements.hasSameContent;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.action.FileView;
@@ -16,6 +17,8 @@ import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 public final class SourceGuard {
   /** Why the submitted version of a file must stay. */
   enum Objection {
-    /** The file is edited, and the run has only written the version that the user has edited. */
+    /**
+     * The run has only written the version that the user has edited, or has repeated a change that
+     * {@code ninja} has made.
+     */
     REVERTED_EDIT,
     /** The file is edited, and the run has a new version without the edit, or every run would. */
     DISCARDED_EDIT,
@@ -46,6 +52,12 @@ public final class SourceGuard {
 
   /** Linux advances the clock of modification times at least this often. */
   private static final Duration FILE_CLOCK_TICK = Duration.ofMillis(10);
+
+  /** A slow command may have written its output at its very end, just before an edit. */
+  private static final long MAX_WRITE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** The first bytes of an ELF file and of an archive of those. */
+  private static final List<String> COMPILED_FILE_PREFIXES = List.of("\177ELF", "!<ar");
 
   /** {@code output} has an absolute path. */
   private record Write(StagedResult staged, FileEntry output) {
@@ -121,7 +133,8 @@ public final class SourceGuard {
     if (writes.isEmpty()
         || original.getDeleted()
         || original.hasDirectory()
-        || hasSameContent(original, change)) {
+        || hasSameContent(original, change)
+        || change.getPath().contains("/__pycache__/")) {
       return Optional.empty();
     }
     List<Write> replacements = new ArrayList<>();
@@ -136,6 +149,7 @@ public final class SourceGuard {
       List<Write> discarding =
           replacements.isEmpty() && isReverted ? writes.subList(0, 1) : replacements;
       if (!discarding.isEmpty()
+          && !(!isReverted && published.hasFile() && change.hasFile() && isCompiledFile(original))
           && !wouldNinjaRunAny(discarding)
           && !mayBeOutputOfOtherBuild(original, writes)) {
         // An unobservable edge executes in the next build too, so that one cannot use the edit.
@@ -151,6 +165,11 @@ public final class SourceGuard {
             && !wouldNinjaRunAny(List.of(write))
             && !hasRebuiltOwnFiles(write)) {
           return Optional.of(Objection.REPEATED_PATCH);
+        }
+        if (history.findRecord(write.getWriter()).isEmpty()
+            && getNinjaDurations().containsKey(write.getWriter())
+            && !wouldNinjaRunAny(List.of(write))) {
+          return Optional.of(Objection.REVERTED_EDIT);
         }
       }
     }
@@ -202,6 +221,28 @@ public final class SourceGuard {
             || ResultRecorder.isWithinAny(path, paths.created()));
   }
 
+  /**
+   * Another build has written such a version of an output, such as {@code make} in its directory.
+   */
+  private static boolean isCompiledFile(FileEntry original) {
+    if (!original.hasFile()) {
+      return false;
+    }
+    try (InputStream input = Files.newInputStream(Path.of(original.getPath()))) {
+      return COMPILED_FILE_PREFIXES.contains(
+          new String(input.readNBytes(Integer.BYTES), ISO_8859_1));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private Map<String, Duration> getNinjaDurations() throws IOException {
+    if (ninjaDurations == null) {
+      ninjaDurations = new NinjaLog(graph).readDurations();
+    }
+    return ninjaDurations;
+  }
+
   private WriterPaths getPaths(Write write) {
     return pathsByWriter.computeIfAbsent(
         write.getWriter(),
@@ -238,24 +279,25 @@ public final class SourceGuard {
    */
   private boolean mayBeOutputOfOtherBuild(FileEntry original, List<Write> writes)
       throws IOException {
-    if (ninjaDurations == null) {
-      ninjaDurations = new NinjaLog(graph).readDurations();
-    }
+    Map<String, Duration> durations = getNinjaDurations();
     for (Write write : writes) {
       String name = write.getWriter();
       Optional<BuildEdge> edge = graph.findProducer(name);
       if (edge.isEmpty()
-          || (!ninjaDurations.containsKey(name) && history.findRecord(name).isPresent())) {
+          || (!durations.containsKey(name) && history.findRecord(name).isPresent())) {
         continue;
       }
       Duration duration =
-          ninjaDurations.getOrDefault(
-              name, Duration.ofMillis(write.staged().result().getElapsedMs()));
+          durations.getOrDefault(name, Duration.ofMillis(write.staged().result().getElapsedMs()));
       for (String output : edge.get().outputs()) {
         if (declaredChanges
             .findSubmitted(output)
             .map(found -> original.getModifiedTimeNs() - found.getModifiedTimeNs())
-            .filter(delayNanos -> delayNanos <= duration.plus(FILE_CLOCK_TICK).toNanos())
+            .filter(
+                delayNanos ->
+                    delayNanos
+                        <= Math.min(
+                            duration.plus(FILE_CLOCK_TICK).toNanos(), MAX_WRITE_DELAY_NANOS))
             .isPresent()) {
           return true;
         }

@@ -335,6 +335,59 @@ class NinjaSourceEditsIT {
   }
 
   @Test
+  void editSoonAfterASlowCommandOfNinjaIsKept() throws IOException {
+    NinjaProject.assumeInstalled("ninja");
+    project.writeManifest(
+        "build stamp: sh\n  c = sleep 2; echo original > ../source && touch stamp\n");
+    project.runScript(
+        "ninja -C build && echo edit > source && touch -d @100 build/stamp && touch -d @101 source");
+    Path source = project.directory().resolve("source");
+
+    expectConflict(source);
+
+    assertThat(source).hasContent("edit");
+  }
+
+  @Test
+  void firstBuildAfterNinjaDoesNotRepeatItsPatch() throws IOException {
+    NinjaProject.assumeInstalled("ninja");
+    Path source = project.writeFile("source", "a");
+    project.writeManifest(
+        """
+        build patched: sh
+          c = sed -i s/^/patched-/ ../source && touch patched
+        build product: sh patched
+          c = cp ../source product
+        """);
+    project.runScript("ninja -C build");
+
+    expectConflict(source);
+
+    project.buildTargets();
+    assertThat(source).hasContent("patched-a");
+    assertThat(project.resolveOutput("product")).hasContent("patched-a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cp /bin/true library/app",
+        "mkdir library/__pycache__; touch library/__pycache__/a.pyc"
+      })
+  void compiledFileIsNoEdit(String command) throws IOException {
+    project.writeFile("undeclared", "1");
+    project.writeManifest(
+        "build stamp: sh\n  c = touch stamp; cd ..; rm -rf library; mkdir library; cp undeclared library/app\n");
+    project.buildTargets();
+    project.runScript(command);
+    project.writeFile("undeclared", "2");
+
+    project.buildTargets();
+
+    assertThat(project.directory().resolve("library/app")).hasContent("2");
+  }
+
+  @Test
   void unobservableExtractionKeepsAnAddedFile() throws IOException {
     project.writeManifest(
         """
