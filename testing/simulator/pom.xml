@@ -27,6 +27,11 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-fixture</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

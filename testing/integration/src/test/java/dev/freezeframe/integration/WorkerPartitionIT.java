@@ -56,6 +56,31 @@ class WorkerPartitionIT {
     assertThat(run.getTask("task").path("worker").asText()).isNotEqualTo("worker-1");
   }
 
+  @Test
+  void receiveDoesNotTimeOutWhileItsSenderIsUnreachable() throws IOException {
+    partitionWorkers(List.of("worker-1", "worker-2"), List.of("worker-1", "worker-2"));
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask("sender", createPythonCommand(probe, "task.send('receiver', b''); task.receive()"))
+        .sendsTo("receiver");
+    // Only the first attempt, which the partition separates from the sender, has a short timeout.
+    workflow
+        .addTask(
+            "receiver",
+            createPythonCommand(
+                probe, "task.receive(timeout=$((FREEZEFRAME_ATTEMPT == 1 ? 2 : 600)))"))
+        .sendsTo("sender");
+    List.of("worker-3", "worker-4").forEach(cluster::terminateNode);
+    TestRun run = workflow.submit();
+    probe.waitForStart("sender");
+    probe.waitForStart("receiver");
+
+    HostNames.startResolvingNodes(cluster);
+
+    run.waitUntilSucceeded();
+  }
+
   /** The {@code targets} advertise host names that every node but the {@code sources} resolves. */
   private void partitionWorkers(List<String> sources, List<String> targets) throws IOException {
     HostNames.advertiseNames(cluster, targets);

@@ -6,6 +6,7 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskState;
@@ -90,6 +91,21 @@ final class UpstreamRerunTest {
     assertThat(scenario.getWorkerOf(0)).isNotEqualTo(scenario.getWorkerOf(1));
 
     scenario.getWorkerOf(0).getProcess().stall(Scenario.BEYOND_FENCE_TIMEOUT);
+
+    assertReceiverGetsTheMessage(1);
+  }
+
+  @Test
+  @KnownIssue("undetected-partition-expires-receive-timeout")
+  void receiveOutlastsAPartitionThatHasClosedNoConnection() {
+    scenario.addTask(CONNECT, computeFor(1), sendTo(1), computeFor(10)).addReceivers(1);
+    scenario.addTask(CONNECT, receiveWithin(3));
+    scenario.startRun();
+
+    scenario.simulation.network.holdFrames(
+        scenario.getWorkerOf(0).getId(), scenario.getWorkerOf(1).getId());
+    scenario.simulation.runFor(Duration.ofSeconds(4));
+    scenario.simulation.network.removeFaults();
 
     assertReceiverGetsTheMessage(1);
   }
