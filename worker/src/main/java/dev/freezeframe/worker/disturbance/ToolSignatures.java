@@ -81,7 +81,9 @@ final class ToolSignatures {
   private static boolean containsAny(Path file, List<String> signatures) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       String text = "";
-      for (byte[] chunk; (chunk = input.readNBytes(CHUNK_BYTES)).length > 0; ) {
+      for (byte[] chunk = input.readNBytes(CHUNK_BYTES);
+          chunk.length > 0;
+          chunk = input.readNBytes(CHUNK_BYTES)) {
         text =
             text.substring(Math.max(0, text.length() - MAX_SIGNATURE_LENGTH))
                 + new String(chunk, ISO_8859_1);
