@@ -23,9 +23,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a file among the sources that something else has overwritten, after which a declared source
- * of its creator got a new time. That happens if another build directory builds another branch, and
- * {@code ninja} then writes the file again. Not thread-safe.
+ * Finds a file among the sources that something else has overwritten or deleted, after which a
+ * declared source of its creator got a new time. That happens if another build directory builds
+ * another branch, and {@code ninja} then writes the file again. Not thread-safe.
  */
 public final class TouchedInputs {
   private final BuildGraph graph;
@@ -70,15 +70,18 @@ public final class TouchedInputs {
       if (Stream.iterate(Path.of(path), Objects::nonNull, Path::getParent)
               .map(Path::toString)
               .anyMatch(createdPaths::contains)
-          && hasChangedBefore(Path.of(path), touchTimeNanos.get())
-          && localFiles
-              .findEntry(path)
-              .filter(found -> !SourceReplacements.hasSameContent(found, published))
-              .isPresent()) {
+          && isOverwritten(published, touchTimeNanos.get())) {
         return Optional.of(path);
       }
     }
     return Optional.empty();
+  }
+
+  private boolean isOverwritten(FileEntry published, long touchTimeNanos) throws IOException {
+    Optional<FileEntry> found = localFiles.findEntry(published.getPath());
+    return found.isEmpty()
+        || (hasChangedBefore(Path.of(published.getPath()), touchTimeNanos)
+            && !SourceReplacements.hasSameContent(found.get(), published));
   }
 
   /** Returns the time of the newest source, if that is newer than all outputs. */

@@ -59,15 +59,21 @@ record DeclaredChanges(
 
   private boolean hasChanged(BuildEdge edge, StagedResult staged, Set<String> remadePaths)
       throws IOException {
+    EdgeRecord record = history.findRecord(edge.getName()).orElse(EdgeRecord.getDefaultInstance());
+    // An execution that ninja would not have started may have deleted the outputs before it failed.
+    boolean hasFailedAfterSuccess =
+        record.getFailed()
+            && !record.getRecipeHash().isEmpty()
+            && record.getMissingOutputsCount() == 0;
     long outputTimeNanos = Long.MAX_VALUE;
     for (String output : edge.outputs()) {
       Optional<FileEntry> entry = findSubmitted(output);
-      if (entry.isEmpty()) {
+      if (entry.isEmpty() && !hasFailedAfterSuccess) {
         return true;
       }
-      outputTimeNanos = Math.min(outputTimeNanos, entry.get().getModifiedTimeNs());
+      outputTimeNanos =
+          Math.min(outputTimeNanos, entry.map(FileEntry::getModifiedTimeNs).orElse(Long.MIN_VALUE));
     }
-    EdgeRecord record = history.findRecord(edge.getName()).orElse(EdgeRecord.getDefaultInstance());
     if (hasOtherCommand(edge, staged, record)) {
       return true;
     }

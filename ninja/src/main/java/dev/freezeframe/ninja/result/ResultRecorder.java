@@ -292,6 +292,7 @@ public final class ResultRecorder {
     EdgeRecord.Builder record =
         history.findRecord(edge.getName()).orElse(EdgeRecord.getDefaultInstance()).toBuilder()
             .clearExecutionReason()
+            .setFailed(result.getFailed())
             .clearSubstitutes()
             .setOutputsHash(hashObservations(selection.outputs()));
     if (!result.getFailed()) {

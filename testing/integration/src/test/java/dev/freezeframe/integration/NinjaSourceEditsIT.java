@@ -388,6 +388,32 @@ class NinjaSourceEditsIT {
   }
 
   @Test
+  void touchedInputRestoresADeletedFile() throws IOException {
+    project.writeFile("template", "content");
+    project.writeManifest(
+        "build stamp: sh ../template\n  c = cp ../template ../header && touch stamp\n");
+    project.buildTargets();
+    project.runScript("rm header; until [ template -nt build/stamp ]; do touch template; done");
+
+    project.buildTargets();
+
+    assertThat(project.directory().resolve("header")).hasContent("content");
+  }
+
+  @Test
+  void outputThatAFailedRepetitionHasDeletedDoesNotCostAnEdit() throws IOException {
+    project.writeManifest(
+        "build stamp: sh\n  c = rm -f stamp; test -z \"$$FAIL\" && echo original > ../source && touch stamp\n");
+    project.buildTargets();
+    Path source = project.writeFile("source", "edited");
+    project.runNinja("--env", "FAIL=1").expectExitCode(1);
+
+    expectConflict(source);
+
+    assertThat(source).hasContent("edited");
+  }
+
+  @Test
   void unobservableExtractionKeepsAnAddedFile() throws IOException {
     project.writeManifest(
         """
