@@ -449,6 +449,21 @@ class NinjaSourceEditsIT {
     assertThat(project.resolveOutput("source")).hasContent("patched-a");
   }
 
+  @Test
+  @KnownIssue("vendored-patch-repeated-after-undeclared-change")
+  void changedUndeclaredInputDoesNotPatchAVendoredSourceTwice() throws IOException {
+    Path source = project.writeFile("source", "a");
+    project.writeFile("undeclared", "1");
+    project.writeManifest(
+        "build patched: sh\n  c = sed -i s/^/patched-/ ../source && cp ../undeclared patched\n");
+    project.buildTargets();
+    project.writeFile("undeclared", "2");
+
+    var _ = project.runNinja();
+
+    assertThat(source).hasContent("patched-a");
+  }
+
   private Path buildPatchedSource() throws IOException {
     project.writeFile("version", "1");
     project.writeFile("prefix", "patched");
