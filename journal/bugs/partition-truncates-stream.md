@@ -1,14 +1,8 @@
-# A partition between two workers truncated a stream
+# A partition between two workers truncates a stream (open)
 
-- **Found by** a model tester, together with lost-sender-expires-receive-timeout.
-- **How it showed:** `receive(timeout=10)` expired in a partition of 14 s, and the run succeeded with 3 of 30 rows. After the death of the
-  sender's worker, it raised before the fence and failed the run.
-- **Cause:** The timeout ran although the worker knew that it could not fetch messages.
-- **Fix:** Such a call waits again. Timeouts of under 1 s are left alone, since they pace tasks that have other work.
-- **Test:** `WorkerPartitionIT#receiveDoesNotTimeOutWhileItsSenderIsUnreachable`
-
-## What remains: `undetected-partition-expires-receive-timeout`
-
-A connection that loses every packet stays open for some seconds, and other timeouts do not wait at all. Left to try: let a timeout expire only once
-each live sender has answered a probe, and pass a missing answer on as `FreezeNotices` does.
-`UpstreamRerunTest#receiveOutlastsAPartitionThatHasClosedNoConnection` is expected to fail.
+- **Found by** a model tester.
+- **How it shows:** `receive(timeout=10)` expires in a partition of 14 s, and the run succeeds with 3 of 30 rows.
+- **Cause:** The timeout runs although no message can be fetched.
+- **Tried:** The fix of lost-sender-expires-receive-timeout. It is not enough, since a connection that loses every packet was still open after 10 s.
+- **Left to try:** Let a timeout expire only once each live sender has answered a probe, and pass a missing answer on as `FreezeNotices` does.
+- **Test:** `UpstreamRerunTest#receiveOutlastsAPartitionThatHasClosedNoConnection`, expected to fail.

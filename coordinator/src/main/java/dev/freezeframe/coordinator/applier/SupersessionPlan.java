@@ -131,27 +131,39 @@ public final class SupersessionPlan {
     return plan;
   }
 
-  /** A receiver that adds up its expired waits would give up on a task that has to start again. */
+  /**
+   * A receiver that adds up its expired waits would give up on a task that has to start again. It
+   * may have done so already, since a lost worker is fenced only after a while.
+   */
   private void addPollingReceivers() {
-    findWaitingReceivers().stream()
-        .filter(task -> run.getTask(task).getCurrent().getHasExpiredWait())
-        .forEach(task -> addTask(task, false));
+    TaskGraph graph = run.getGraph();
+    findDelayedTasks().stream()
+        .flatMap(
+            task -> graph.getTask(task).getReceiversList().stream().mapToInt(Integer::intValue))
+        .filter(receiver -> run.getTask(receiver).getCurrent().getHasExpiredWait())
+        .forEach(receiver -> addTask(receiver, false));
   }
 
   /** Returns the live receivers that go on, and may wait for a task that this plan undoes. */
   BitSet findWaitingReceivers() {
     BitSet receivers = new BitSet();
-    TaskGraph graph = run.getGraph();
-    if (graph.hasChannels() && !isBeforeVersion3) {
-      BitSet waiting = new BitSet();
-      Reachability.addReachableTasks(listAffectedTasks(), run::listUnfinishedSuccessors, waiting);
-      waiting.andNot(superseded);
-      waiting.stream()
-          .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
-          .filter(task -> graph.getSenders(task).length > 0)
-          .forEach(receivers::set);
-    }
+    findDelayedTasks().stream()
+        .filter(task -> !superseded.get(task))
+        .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
+        .filter(task -> run.getGraph().getSenders(task).length > 0)
+        .forEach(receivers::set);
     return receivers;
+  }
+
+  /**
+   * In a run with channels, returns the undone tasks and the unfinished ones that wait for them.
+   */
+  private BitSet findDelayedTasks() {
+    BitSet delayed = new BitSet();
+    if (run.getGraph().hasChannels() && !isBeforeVersion3) {
+      Reachability.addReachableTasks(listAffectedTasks(), run::listUnfinishedSuccessors, delayed);
+    }
+    return delayed;
   }
 
   /**

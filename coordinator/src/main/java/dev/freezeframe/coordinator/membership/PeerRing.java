@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Orders workers on a hash ring. A worker's peers are its successors on other machines, so replica
@@ -30,18 +32,24 @@ public final class PeerRing {
     ring = workers.stream().map(Member::new).sorted(RING_ORDER).toList();
   }
 
-  /** Returns up to {@code maxCount} peers of {@code worker}, which need not be on the ring. */
+  /**
+   * Returns up to {@code maxCount} peers of {@code worker}, which need not be on the ring. Distinct
+   * machines come first, so that the loss of one does not isolate the worker.
+   */
   public List<WorkerAddress> findPeers(WorkerAddress worker, int maxCount) {
     // The index after the worker's own, or else its insertion point.
     int firstIndex = Math.abs(Collections.binarySearch(ring, new Member(worker), RING_ORDER) + 1);
     List<WorkerAddress> peers = new ArrayList<>();
+    List<WorkerAddress> furtherPeers = new ArrayList<>();
+    Set<String> machines = new HashSet<>();
     for (int offset = 0; offset < ring.size() && peers.size() < maxCount; offset++) {
       WorkerAddress candidate = ring.get((firstIndex + offset) % ring.size()).address();
       if (!candidate.getMachine().equals(worker.getMachine())
           && !candidate.getWorker().equals(worker.getWorker())) {
-        peers.add(candidate);
+        (machines.add(candidate.getMachine()) ? peers : furtherPeers).add(candidate);
       }
     }
+    furtherPeers.stream().limit(maxCount - peers.size()).forEach(peers::add);
     return peers;
   }
 

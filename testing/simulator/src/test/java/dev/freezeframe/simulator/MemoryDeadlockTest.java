@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.coordinator.scheduler.SchedulingView;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.MachineDrained;
 import dev.freezeframe.protocol.RunHeader;
@@ -250,6 +251,24 @@ final class MemoryDeadlockTest {
 
     assertThat(scenario.getWorkerOf(0).getId()).isEqualTo(workerId);
     assertThat(scenario.finishRun()).containsExactly(2, 1, 1, 1);
+  }
+
+  @Test
+  @KnownIssue("oversized-cycle-blocks-other-runs")
+  void cycleThatDoesNotFitLeavesItsMemoryToAnotherRun() {
+    addTask(0, computeFor(2));
+    addTask(3, CONNECT).addDependencies(0).addReceivers(2).addReceivers(3);
+    addTask(3, CONNECT, DRAIN);
+    addTask(3, CONNECT, DRAIN);
+    addTask(0, CONNECT).addDependencies(2).addDependencies(3).addReceivers(1);
+    scenario.startRun();
+    Scenario other = scenario.createAnotherRun();
+    other.addTask().getRequirementsBuilder().setMemoryBytes(3L << 30);
+
+    other.startRun();
+    scenario.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(other.getHeader().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
   }
 
   private void finishFirstTaskAndDrain(List<SimulatedWorker> workers) {

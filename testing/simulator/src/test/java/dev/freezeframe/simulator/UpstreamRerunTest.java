@@ -96,7 +96,7 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  @KnownIssue("undetected-partition-expires-receive-timeout")
+  @KnownIssue("partition-truncates-stream")
   void receiveOutlastsAPartitionThatHasClosedNoConnection() {
     scenario.addTask(CONNECT, computeFor(1), sendTo(1), computeFor(10)).addReceivers(1);
     scenario.addTask(CONNECT, receiveWithin(3));
@@ -108,6 +108,19 @@ final class UpstreamRerunTest {
     scenario.simulation.network.removeFaults();
 
     assertReceiverGetsTheMessage(1);
+  }
+
+  @Test
+  void receiverThatHasGivenUpBeforeAProducersWorkerIsFencedRunsAgain() {
+    scenario.addTask(computeFor(1));
+    scenario.addTask(CONNECT, sendTo(2)).addDependencies(0).addReceivers(2);
+    scenario.addTask(CONNECT, receiveWithin(2));
+    scenario.startRun();
+
+    scenario.getWorkerOf(0).getProcess().stall(Scenario.BEYOND_FENCE_TIMEOUT);
+    scenario.finishRun();
+
+    assertReceiverGetsTheMessage(2);
   }
 
   private void restartFirstTask() {

@@ -35,6 +35,7 @@ final class ClockReaders {
                 findTimedWait(process)
                     .or(() -> findClockRead(process))
                     .or(() -> findNetworkConnection(process))
+                    .filter(_ -> process.hasSameProgram())
                     .map(mechanism -> process.describeProcess() + " " + mechanism)
                     .stream())
         .findFirst()

@@ -99,6 +99,15 @@ final class StoppedProcess {
     return !state.isEmpty() && !(state.startsWith("Z") && getStatusNumber("Threads") == 1);
   }
 
+  /**
+   * Returns false if a process that is not stopped has exited or replaced its program since this
+   * object was created. What has been read of it then belongs to no one program.
+   */
+  boolean hasSameProgram() {
+    return stopConfirmed
+        || (!readText("cmdline").isEmpty() && readLink(pid, "exe").equals(executablePath));
+  }
+
   /** Returns the program's name and PID, as the process lists of the debugger show them. */
   String describeProcess() {
     return "%s (PID %d)".formatted(status.getField("Name"), pid);
