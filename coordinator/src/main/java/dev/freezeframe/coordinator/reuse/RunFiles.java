@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.ObservationTable;
@@ -122,6 +123,28 @@ public final class RunFiles {
   /** Returns the first observation of a succeeded {@code result} that {@code view} contradicts. */
   Optional<Difference> findDifference(AttemptResult result, FileView view) throws IOException {
     return Observations.findDifference(loadObservations(result), view);
+  }
+
+  /**
+   * Returns an output of {@code result} at whose path {@code view} has a link, a directory or a
+   * file with another mode. A command that truncates a file does not observe it, but is affected by
+   * those.
+   */
+  Optional<String> findIncompatibleOutput(AttemptResult result, FileView view) throws IOException {
+    for (FileEntry output : result.getSaved().getBundle().getEntriesList()) {
+      String path = Path.of(getBuildDirectory()).resolve(output.getPath()).normalize().toString();
+      if (output.hasFile()
+          && view.findEntry(path)
+              .filter(
+                  existing ->
+                      !existing.hasFile()
+                          || existing.getExecutable() != output.getExecutable()
+                          || existing.getMode() != output.getMode())
+              .isPresent()) {
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns a path that the previous result of {@code task} wrote and an ancestor has replaced. */

@@ -95,6 +95,15 @@ public final class VerdictFinder {
             .setReason(SourceReplacements.describeReplacement(replaced.get()))
             .setPath(replaced.get());
       }
+      Optional<String> incompatible =
+          files.getRun().graph().getTask(task).getEdge().getIsSequential()
+              ? files.findIncompatibleOutput(result, files.createView(task))
+              : Optional.empty();
+      if (incompatible.isPresent()) {
+        return Explanation.newBuilder()
+            .setReason("it has written " + incompatible.get() + ", which has another type or mode")
+            .setPath(incompatible.get());
+      }
       return files
           .findDifference(result, files.createView(task))
           .map(

@@ -92,7 +92,7 @@ record CTestListing(List<CTestCase> tests, List<CTestCase> testsWithFixtures, bo
     return tests;
   }
 
-  /** Returns the executables that the tests run, directly or through a launcher or a script. */
+  /** Returns the executables that the tests run, directly or through a launcher. */
   List<String> listTargets(BuildGraph graph) {
     Set<String> targets = new LinkedHashSet<>();
     for (CTestCase test : testsWithFixtures.stream().filter(CTestCase::isEnabled).toList()) {
@@ -109,10 +109,7 @@ record CTestListing(List<CTestCase> tests, List<CTestCase> testsWithFixtures, bo
                 command.stream()
                     .limit(1)
                     .map(word -> word.startsWith("/") ? word : workingDirectory + "/" + word),
-                command.stream()
-                    .map(
-                        word -> word.startsWith("/") ? word : word.substring(word.indexOf('=') + 1))
-                    .filter(word -> word.startsWith("/")))
+                command.stream().filter(word -> word.startsWith("/")))
             .flatMap(path -> listSpellings(path).stream())
             .map(graph::unifyPath)
             .filter(path -> isLinked(path, graph))

@@ -75,9 +75,8 @@ class TestVerdictIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"setup", "script", "link"})
+  @ValueSource(strings = {"setup", "link"})
   void executableOutsideTheTargetsIsBuiltAgain(String variant) throws IOException {
-    project.writeFile("run.cmake", "execute_process(COMMAND ${EXE} COMMAND_ERROR_IS_FATAL ANY)");
     writeCmakeLists(
         "add_executable(tool EXCLUDE_FROM_ALL tool.c)\n"
             + switch (variant) {
@@ -88,8 +87,6 @@ class TestVerdictIT {
                   set_tests_properties(setup PROPERTIES FIXTURES_SETUP database)
                   set_tests_properties(query PROPERTIES FIXTURES_REQUIRED database)
                   """;
-              case "script" ->
-                  "add_test(NAME query COMMAND cmake -DEXE=$<TARGET_FILE:tool> -P ../run.cmake)";
               default -> "add_test(NAME query COMMAND tool)";
             });
     project.runScript(
@@ -256,6 +253,36 @@ class TestVerdictIT {
   }
 
   @Test
+  void executableInADefinitionIsLeftToATestThatExpectsItNotToCompile() throws IOException {
+    project.writeFile("broken.c", "#error");
+    configureCmake(
+        "Ninja",
+        """
+        add_executable(broken EXCLUDE_FROM_ALL broken.c)
+        add_test(NAME rejected COMMAND true -DEXE=$<TARGET_FILE:broken>)
+        """);
+
+    assertThat(project.buildTargets("--test")).containsExactly("ctest/rejected");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "touch file && chmod +x file, test -x file",
+    "ln -s target file, test -L file && grep second target"
+  })
+  void overwritingKeepsTheModeOrLinkOfAnEarlierTest(String writer, String check)
+      throws IOException {
+    configureCmake(
+        "Ninja",
+        "add_test(first sh -c \"%s\")\nadd_test(second sh -c \"echo second >file\")"
+            .formatted(writer));
+
+    project.buildTargets("--test");
+
+    assertThat(project.runScript("cd build && " + check + " && echo kept")).contains("kept");
+  }
+
+  @Test
   void writersOfOneFileKeepTheirOrderIfTheFirstFinishesLast() throws IOException {
     TaskProbe probe = cluster.createProbe();
     Path script = project.writeFile("wait.sh", probe.createCommand("write_heartbeats_until end"));
@@ -340,6 +367,16 @@ class TestVerdictIT {
 
     assertThat(listFailedTests()).containsExactly("ctest/failing");
     assertThat(project.resolveOutput("order")).hasContent("first\nsecond\nthird");
+  }
+
+  @Test
+  @KnownIssue("test-fails-before-earlier-writer")
+  void testWithoutDependsDoesNotFailWithTheFileOfAnEarlierRun() throws IOException {
+    project.writeFile("input", "good");
+    configureCmake("Ninja", "add_test(copy cp ../input copy)\nadd_test(verify grep good copy)");
+    project.writeFile("build/copy", "broken");
+
+    assertThat(project.runNinja("--test").exitCode()).isZero();
   }
 
   @Test
