@@ -1,7 +1,9 @@
-# The death of a sender's worker expired a `receive`
+# The death of a sender's worker expires a `receive` (open)
 
 - **Found by** a model tester.
-- **How it showed:** It raised before the fence, and failed the run.
-- **Cause:** The timeout ran although the connection was known to be down.
-- **Fix:** Such a call waits again. Timeouts of under 1 s are left alone, since they pace tasks that have other work.
-- **Test:** `WorkerPartitionIT#receiveDoesNotTimeOutWhileItsSenderIsUnreachable`
+- **How it shows:** The call raises before the fence, and the run fails.
+- **Cause:** The timeout runs although the connection is known to be down.
+- **Tried and undone:** Letting such a call wait again. The case passed, but a model tester showed a worse bug
+  (partition-blocks-receive-and-truncates-output): the longer wait was not counted as a delay, so `timeout 15 generate | sort` lost rows and succeeded.
+- **Left to try:** Treat a disconnected sender like a frozen one, which also counts the delay and stops the task's `timeout`.
+- **Test:** `WorkerPartitionIT#receiveDoesNotTimeOutWhileItsSenderIsUnreachable`, expected to fail.

@@ -173,6 +173,22 @@ class ToolchainIT {
     assertThat(readOutputs()).hasSize(1);
   }
 
+  @Test
+  void buildIsRefusedWhileTheOnlyWorkerWithItsLabelIsFenced() throws IOException {
+    Files.writeString(
+        cluster.getDirectory().resolve("worker-1/node.properties"),
+        "label.late=yes\n",
+        StandardOpenOption.APPEND);
+    restartWorker("worker-1", "old");
+    cluster.killNode("worker-1");
+    Polling.waitUntil(
+        "the worker is fenced",
+        () -> cluster.listWorkers().stream().anyMatch(worker -> worker.state().equals("fenced")));
+
+    assertThat(project.runNinja("--detach", "--label", "late=yes").expectExitCode(5).stdout())
+        .contains("no worker has said which versions");
+  }
+
   /** Applies to the client, and to the nodes that start later. */
   private void selectVersion(String version) throws IOException {
     Path directory = Files.createDirectories(toolDirectory.resolve(version));

@@ -2,6 +2,7 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -57,6 +58,7 @@ class WorkerPartitionIT {
   }
 
   @Test
+  @KnownIssue("lost-sender-expires-receive-timeout")
   void receiveDoesNotTimeOutWhileItsSenderIsUnreachable() throws IOException {
     partitionWorkers(List.of("worker-1", "worker-2"), List.of("worker-1", "worker-2"));
     TaskProbe probe = cluster.createProbe();

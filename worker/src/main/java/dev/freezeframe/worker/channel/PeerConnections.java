@@ -85,12 +85,6 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
   }
 
   @Override
-  public synchronized boolean isConnected(WorkerAddress worker) {
-    OutgoingConnection outgoing = connections.get(worker);
-    return outgoing == null || outgoing.isOpen;
-  }
-
-  @Override
   public synchronized void releaseWorker(WorkerAddress worker) {
     OutgoingConnection outgoing = connections.get(worker);
     if (outgoing != null) {

@@ -24,6 +24,7 @@ final class ToolSignatures {
           "libLLVM",
           "LLVM ERROR",
           "librustc_driver",
+          "RUSTUP_FORCE_ARG0",
           "libjli",
           "NASMENV",
           "yasm: ",

@@ -2,7 +2,11 @@ package dev.freezeframe.worker.disturbance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +29,14 @@ class ProgramKindTest {
   void nameOfAToolDoesNotClassifyAnotherProgram(String path) {
     assertThat(ProgramKind.classifyExecutable(path, Path.of("/usr/bin/true")))
         .isEqualTo(ProgramKind.OTHER);
+  }
+
+  @Test
+  void proxyOfRustupIsTheCompilerThatItIsNamedFor(@TempDir Path directory) throws IOException {
+    Path proxy = Files.writeString(directory.resolve("rustup"), "\0RUSTUP_FORCE_ARG0\0");
+
+    assertThat(ProgramKind.classifyExecutable("/opt/cargo/bin/rustc", proxy))
+        .isEqualTo(ProgramKind.BUILD_TOOL);
   }
 
   @ParameterizedTest

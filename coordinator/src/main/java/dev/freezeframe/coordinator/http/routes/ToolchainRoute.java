@@ -84,8 +84,16 @@ public record ToolchainRoute(CoordinatorService service, RpcClient rpcClient)
 
   /** Sorted, so that successive builds make the same choice between equally large groups. */
   private static List<WorkerDescriptor> selectWorkers(ClusterView cluster, ToolchainQuery query) {
+    List<WorkerDescriptor> unfenced = selectWorkers(cluster, query, /* includesFenced= */ false);
+    return unfenced.isEmpty()
+        ? selectWorkers(cluster, query, /* includesFenced= */ true)
+        : unfenced;
+  }
+
+  private static List<WorkerDescriptor> selectWorkers(
+      ClusterView cluster, ToolchainQuery query, boolean includesFenced) {
     return cluster.workers().values().stream()
-        .filter(worker -> !worker.getFenced() || cluster.reachableWorkers().isEmpty())
+        .filter(worker -> includesFenced || !worker.getFenced())
         .map(WorkerState::getRegistration)
         .filter(
             worker ->

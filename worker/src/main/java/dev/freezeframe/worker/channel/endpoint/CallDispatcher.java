@@ -20,9 +20,6 @@ final class CallDispatcher {
   /** Short, so that a stall of the worker during a receive makes a timer fire late. */
   private static final long MAX_TIMER_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A shorter timeout paces a task that has other work, which a partition must not block. */
-  private static final long MIN_DEADLINE_NANOS = Duration.ofSeconds(1).toNanos();
-
   private static final long MIN_STALL_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final Duration POSTPONEMENT_INTERVAL = Duration.ofMillis(10);
@@ -342,12 +339,6 @@ final class CallDispatcher {
     if (receive.timeoutNanos().isPresent()) {
       long waitedNanos = timeoutTime.getElapsedNanos() - call.startTimeoutNanos;
       long remainingNanos = receive.timeoutNanos().getAsLong() - waitedNanos;
-      if (remainingNanos <= 0
-          && receive.timeoutNanos().getAsLong() >= MIN_DEADLINE_NANOS
-          && inbox.hasDisconnectedSender()) {
-        call.startTimeoutNanos += waitedNanos;
-        remainingNanos = receive.timeoutNanos().getAsLong();
-      }
       if (remainingNanos <= 0) {
         if (inbox.recordExpiredWait()) {
           listener.onWaitExpired();

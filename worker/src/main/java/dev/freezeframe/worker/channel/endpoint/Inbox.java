@@ -176,14 +176,6 @@ final class Inbox {
     return isFirst;
   }
 
-  /** Returns whether a live sender may have messages that cannot be fetched now. */
-  boolean hasDisconnectedSender() {
-    return pullers.values().stream()
-        .filter(puller -> puller.getEndEpoch().isEmpty())
-        .flatMap(puller -> puller.findLiveWorker().stream())
-        .anyMatch(worker -> !context.network.isConnected(worker));
-  }
-
   List<Integer> getConsumedSenders() {
     return List.copyOf(
         endConsumed || hasExpiredWait ? senderNames.keySet() : consumedPullers.keySet());

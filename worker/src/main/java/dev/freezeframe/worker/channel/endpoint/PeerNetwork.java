@@ -33,11 +33,4 @@ public interface PeerNetwork {
     /** Ends a reservation, after {@link #sendData} if there is an answer. */
     default void releaseBytes(int byteCount) {}
   }
-
-  /**
-   * Returns false while the connection over which pulls reach {@code worker} is known to be down.
-   */
-  default boolean isConnected(WorkerAddress worker) {
-    return true;
-  }
 }
