@@ -2,7 +2,7 @@
 
 - **Found by** a model tester. A worker dies after `frozen`, while its peer is stalled or full, or a long queue is still being copied.
 - **Cause:** The acknowledgement waits at most 700 ms for the copy.
-- **Tried and undone:** Waiting without a timeout. A model tester then measured the brief's first scale failure, against about 0.7 s before:
+- **Tried and undone:** Waiting without a timeout. A model tester then measured these freeze times, against about 0.7 s before:
 
   | Situation | Time until `frozen` |
   | --- | --- |

@@ -7,4 +7,4 @@
 **Fix.** `CTestListing` also looks a path up with the links in each prefix resolved.
 Building an executable in an argument such as `-DEXE=PATH` was tried and undone: a test may expect it not to compile, and `ctest` does not build it.
 
-**Test.** `TestVerdictIT.executableOutsideTheTargetsIsBuiltAgain`.
+**Test.** `TestVerdictIT.executableOutsideTheTargetsIsBuiltAgain`, and `#executableInADefinitionIsLeftToATestThatExpectsItNotToCompile` for the undone change.
