@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,24 @@ final class UpstreamRerunTest {
     scenario.finishRun();
 
     assertReceiverGetsTheMessage(2);
+  }
+
+  @Test
+  @KnownIssue("rerun-receiver-times-out-while-lost-sender-waits")
+  void rerunReceiverOutlastsTheAbsenceOfItsSendersOnlyWorker() {
+    SimulatedWorker worker = List.copyOf(scenario.simulation.getWorkers()).getFirst();
+    scenario
+        .addTask(CONNECT, computeFor(1), sendTo(1))
+        .addReceivers(1)
+        .getRequirementsBuilder()
+        .putLabels(SimulatedWorker.ID_LABEL, worker.getId());
+    scenario.addTask(CONNECT, receiveWithin(3));
+    scenario.startRun();
+
+    worker.getProcess().stall(Duration.ofSeconds(30));
+    scenario.finishRun();
+
+    assertReceiverGetsTheMessage(1);
   }
 
   private void restartFirstTask() {

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.disturbance.ShellCommands.Command;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.util.HashMap;
@@ -130,11 +131,22 @@ final class HelperPrograms {
   private ProgramKind classifyProgram(String name) {
     return findProgram(name)
         .map(
-            path ->
-                ProgramKind.classifyExecutable(
-                    path.replaceAll("//+", "/"), shell.resolvePath(path)))
+            path -> ProgramKind.classifyExecutable(unifyProgramPath(path), shell.resolvePath(path)))
         .orElseGet(
             () -> ProgramKind.classifySystemPath(name.contains("/") ? name : "/usr/bin/" + name));
+  }
+
+  /** The search path may reach the system's programs through a link to their directory. */
+  private String unifyProgramPath(String path) {
+    String systemPath = "/usr/bin/" + path.substring(path.lastIndexOf('/') + 1);
+    try {
+      if (Files.isSameFile(shell.resolvePath(path), shell.resolvePath(systemPath))) {
+        return systemPath;
+      }
+    } catch (IOException _) {
+      // The system has no such program.
+    }
+    return path.replaceAll("//+", "/");
   }
 
   private int countProgramReads(String path, List<String> arguments) {

@@ -72,10 +72,10 @@ final class BackgroundJobs {
       return false;
     }
     String name = readProgramName(pid);
-    // No command follows a sleep that has no parent.
+    // No command follows a sleep that has no parent, unless its exit ends the input of another.
     return (status.get().state() == 'Z'
             || COPYING_PROGRAMS.contains(name)
-            || (isRoot && name.equals("sleep"))
+            || (isRoot && name.equals("sleep") && !isPipe(pid, 1))
             || isReadingInputPipe(pid))
         && areChildrenPassive(pid);
   }
@@ -94,11 +94,19 @@ final class BackgroundJobs {
   private boolean isReadingInputPipe(int pid) {
     try {
       return table.readText(pid, "syscall").startsWith(READ_CALL_NUMBER + " 0x0 ")
-          && Files.readSymbolicLink(Path.of("/proc/" + pid + "/fd/0"))
-              .toString()
-              .startsWith("pipe:");
-    } catch (IOException | UncheckedIOException _) {
+          && isPipe(pid, 0);
+    } catch (UncheckedIOException _) {
       // The process has exited, or forbids inspection.
+      return false;
+    }
+  }
+
+  private static boolean isPipe(int pid, int descriptorNumber) {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/" + pid + "/fd/" + descriptorNumber))
+          .toString()
+          .startsWith("pipe:");
+    } catch (IOException _) {
       return false;
     }
   }

@@ -176,6 +176,7 @@ class BackgroundProcessTest {
               "(sleep 600; echo >output)",
               "( (sleep 600; echo >output) & exec tail -f /dev/null)",
               "( (sleep 600; echo) | (read line; echo >output))",
+              "sleep 600 2>&- | (read line; echo >output)",
               "(" + server + " & sleep 600; echo >output)",
               "python3 -c 'import time; time.sleep(600)'")) {
         unfinishedJobs.add(fixture.launchTask(job + " >/dev/null 2>&1 &"));

@@ -169,6 +169,7 @@ class DisturbanceTest {
     addCase("launcher sleep 600", ".* launcher .* imports execvp");
     addCase("wrapper sleep 600; :", ".* its command 'wrapper sleep 600'");
     addCase("wrapper true; sleep 600", UNDISTURBED);
+    addCase("ln -s /usr/bin tools; while sleep 600; do tools/sort /dev/null; done", UNDISTURBED);
     addCase("echo 'exec wrapper sleep 600' >a; sh a; :", ".* its command 'sh a'");
     addCase(
         "printf 'd%s' ate >a; echo '. ./a' >b; while sleep 600; do sh b; done",
