@@ -13,4 +13,15 @@
 A repetition gave ratios of 2.07, 2.29, 1.25 and 1.00. About 20 ms of a freeze are in the recording phase, which now waits for the cut's
 backup. On a loaded machine, a task with 2,000 threads froze in 0.5-1.4 s instead of 0.2-0.4 s.
 
-Not measured: separate machines, large artifacts (now copied, hashed with SHA-256 and replicated after the command) and Ninja builds.
+The same comparison with 7470296d, and with `freezeframe ninja` on 1,000 generated C files of two lines and one archive:
+
+| Figure | 897d5b6f | 7470296d |
+| --- | --- | --- |
+| Freeze, p50 in ms | 17.6 (16.7-18.4) | 36.7 (36.2-37.0) |
+| Freeze, p99 in ms | 32.0 (31.0-34.7) | 62.9 (62.3-63.0) |
+| Clean Ninja build in s | 6.2 (6.1-6.5) | 6.0 (5.6-6.0) |
+| After an edit of one file, in s | 2.4 (2.3-2.5) | 2.4 (2.4-2.4) |
+| With nothing to do, in s | 0.30 (0.30-0.32) | 0.31 (0.31-0.32) |
+| CPU time of all of it, in s | 256 (248-257) | 314 (313-315) |
+
+Not measured: separate machines, and large artifacts (now copied, hashed with SHA-256 and replicated after the command).

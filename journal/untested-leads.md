@@ -26,6 +26,7 @@ Model testers and fixers noted these while reading the code, or saw them once. N
   announce the new members. A replacement that is prepared from a stopped replica whose peers were all replaced may never become ready.
 - A pin log that is larger than the free space after a restart may block saves. The first start after an upgrade has no reserve file.
 - Memory has no complete budget for inbound channels or for concurrent saves of large trees on a worker.
+- A merged manifest drops the marks of dyndep dependencies (`PlanRevision`), so a later restart that reverses one may fail the run.
 - A second `attach` of gdb in one `exec` is sometimes refused.
 - An unreadable output blocks the upload from a second build directory in the same work tree.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.

@@ -24,6 +24,9 @@ final class BackgroundJobs {
   private final ProcessTable table = new ProcessTable();
   private final Set<Path> listeningSockets = new HashSet<>(OpenFile.listListeningSockets());
 
+  /** Whether a job other than a server could be woken by the end of a pipe. */
+  private boolean hasPossibleReader;
+
   private BackgroundJobs() {
     listeningSockets.addAll(OpenFile.listUnconnectedUdpSockets());
   }
@@ -31,6 +34,9 @@ final class BackgroundJobs {
   /** Returns those of {@code rootPids} that are no server and may still write something new. */
   static List<Integer> listUnfinishedJobs(List<Integer> rootPids) throws IOException {
     var jobs = new BackgroundJobs();
+    for (int pid : rootPids) {
+      jobs.hasPossibleReader |= !jobs.readProgramName(pid).equals("sleep") && !jobs.isServer(pid);
+    }
     List<Integer> unfinishedPids = new ArrayList<>();
     for (int pid : rootPids) {
       if (!jobs.isPassive(pid, /* isRoot= */ true) && !jobs.isServer(pid)) {
@@ -75,7 +81,7 @@ final class BackgroundJobs {
     // No command follows a sleep that has no parent, unless its exit ends the input of another.
     return (status.get().state() == 'Z'
             || COPYING_PROGRAMS.contains(name)
-            || (isRoot && name.equals("sleep") && !isPipe(pid, 1))
+            || (isRoot && name.equals("sleep") && !(hasPossibleReader && isPipe(pid, 1)))
             || isReadingInputPipe(pid))
         && areChildrenPassive(pid);
   }

@@ -163,7 +163,12 @@ class BackgroundProcessTest {
       List<TestTask> servers = new ArrayList<>();
       for (String job :
           List.of(
-              "%s", "(%s; true)", "(%s | tee server.log)", "%s 2>&- | cat", "(%s | sed s/a/b/)")) {
+              "%s",
+              "(%s; true)",
+              "(%s | tee server.log)",
+              "%s 2>&- | cat",
+              "sleep 600 2>&- | %s",
+              "(%s | sed s/a/b/)")) {
         servers.add(fixture.launchTask(job.formatted(server) + " >/dev/null 2>&1 &"));
       }
       servers.add(

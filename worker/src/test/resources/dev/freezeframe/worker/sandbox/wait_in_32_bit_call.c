@@ -11,6 +11,6 @@ static int call(int number, int first, int second, int third, int fourth) {
 void _start(void) {
   enum { EXIT = 1, IO_SETUP = 245, IO_GETEVENTS = 247 };
   static int context, events[8];
-  call(IO_SETUP, 1, (int)&context, 0, 0);
-  call(EXIT, -call(IO_GETEVENTS, context, 1, 1, (int)events), 0, 0, 0);
+  call(IO_SETUP, 1, (int)(long)&context, 0, 0);
+  call(EXIT, -call(IO_GETEVENTS, context, 1, 1, (int)(long)events), 0, 0, 0);
 }
