@@ -39,6 +39,7 @@ final class RunSchedule {
   final EarlyStarts earlyStarts;
   final WaitGraph waitGraph;
   final ReceiverDeferral deferral;
+  final OversizedCycles oversizedCycles;
   final ShortTasks shortTasks;
 
   /** How often {@link PartitionResolver} has restarted each task. */
@@ -75,6 +76,7 @@ final class RunSchedule {
     this.earlyStarts = new EarlyStarts(run, workers);
     this.waitGraph = new WaitGraph(run);
     this.deferral = new ReceiverDeferral(run, waitGraph, timers, this::synchronizeTask);
+    this.oversizedCycles = new OversizedCycles(run, waitGraph, timers);
     this.shortTasks =
         run.getGraph().hasSharedWorkspace()
             ? ShortTasks.createForNinjaBuild()
@@ -361,9 +363,13 @@ final class RunSchedule {
         : 0;
   }
 
-  /** Returns {@code task}, and after it the other ready tasks on its cycle of channels. */
+  /**
+   * Returns {@code task}, and after it the other ready tasks on its cycle of channels, or on its
+   * oversized cycle.
+   */
   List<Integer> getStartGroup(int task) {
-    List<Integer> cycle = run.getGraph().getChannelCycle(task);
+    List<Integer> cycle =
+        oversizedCycles.getMembersOrDefault(task, run.getGraph().getChannelCycle(task));
     if (cycle.isEmpty()) {
       return List.of(task);
     }
