@@ -1,10 +1,15 @@
 # An idle server is killed before it writes an output
 
 - **Found by:** The fixer of `background-job-killed-before-output`, of which it remains.
-- **Symptom:** A program that listens on a socket, sleeps for 15 s and then appends to an output is killed, and the task succeeds without
+- **Symptom:** A program that listens on a socket, sleeps for 15 s and then appends to an output was killed, and the task succeeded without
   that part.
-- **Cause:** Until its timer expires, such a program looks exactly like a Gradle or sccache daemon: it listens, sleeps with a timeout, and
-  may write any file.
-- **Fix:** Open. Failing the task, or waiting for the timer, would break the documented tasks that leave such a daemon behind, whose idle
-  timeouts last hours. A Ninja edge does not wait for a job that has redirected both streams, as under ninja.
-- **Test:** `DeclaredPathsIT#aTaskDoesNotSucceedBeforeItsIdleServerHasWritten`, expected to fail.
+- **Cause:** Any idle process with a listening socket counted as a server that only a client can wake.
+- **Fix:** Narrowed, and still open. A process that has a timeout of over 5 s and does not wait on its socket is an ordinary job, which must end.
+  Before it kills servers, the task waits once for their pending timeouts of at most 30 s.
+- **What remains:** A server that waits on its socket and writes after a longer timeout, or after several timeouts. Its threads then look exactly like
+  those of a Gradle or sccache daemon, whose idle timeouts last hours. Failing every server that has a timer is sound, but fails nearly every
+  task that leaves one, since JVMs, Go and `http.server` always have timers. That was judged worse than the bug, and not built.
+- **Test:** `DeclaredPathsIT#aTaskDoesNotSucceedBeforeItsIdleServerHasWritten`, `BackgroundProcessTest#doesNotMistakeAJobWithASocketForAnIdleServer`.
+  `DeclaredPathsIT#aTaskDoesNotSucceedBeforeALongTimeoutOfItsIdleServerHasExpired` is expected to fail.
+- **Cost:** A task with outputs or channels that leaves a server takes up to 30 s longer, which counts toward its `timeout`. One that leaves a
+  process which only holds a port during a long sleep fails.

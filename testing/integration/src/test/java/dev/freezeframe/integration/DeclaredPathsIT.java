@@ -60,13 +60,24 @@ class DeclaredPathsIT {
   }
 
   @Test
-  @KnownIssue("idle-server-killed-before-output")
   void aTaskDoesNotSucceedBeforeItsIdleServerHasWritten() {
     expectCompleteOutputOrFailure(
         """
         python3 -c 'import socket, time
         server = socket.create_server(("127.0.0.1", 0))
         time.sleep(15)
+        open("rows", "a").write("last\\n")'\
+        """);
+  }
+
+  @Test
+  @KnownIssue("idle-server-killed-before-output")
+  void aTaskDoesNotSucceedBeforeALongTimeoutOfItsIdleServerHasExpired() {
+    expectCompleteOutputOrFailure(
+        """
+        python3 -c 'import select, socket
+        server = socket.create_server(("127.0.0.1", 0))
+        select.select([server], [], [], 45)
         open("rows", "a").write("last\\n")'\
         """);
   }

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Decodes the {@code syscall} files of a process's threads. A stopped thread still shows the number
@@ -65,21 +66,44 @@ final class WaitDecoder {
     if (line.isEmpty()) {
       return createWait(threadId, Kind.UNKNOWN);
     }
-    List<String> fields = List.of(line.split(" ", -1));
     Optional<BlockingCall> call = findCall(line);
     if (call.isEmpty()) {
       return createWait(threadId, Kind.ACTIVE);
     }
-    long[] arguments =
-        fields.stream()
-            .skip(1)
-            .mapToLong(field -> Long.parseUnsignedLong(field.substring("0x".length()), 16))
-            .toArray();
+    long[] arguments = parseArguments(line);
     try {
       return new Call(threadId, identifyCall(call.get(), arguments), arguments).decodeCall();
     } catch (IOException _) {
       return createWait(threadId, Kind.UNKNOWN);
     }
+  }
+
+  /** Ignores epoll, whose calls do not name the descriptors. In doubt, it returns true. */
+  boolean mayWaitOnDescriptor(int descriptorNumber) {
+    for (int threadId : ProcessTable.listThreadIds(process.getPid())) {
+      String line = process.readText("task/" + threadId + "/syscall").strip();
+      Optional<BlockingCall> call = findCall(line);
+      if (call.isEmpty()) {
+        return true;
+      }
+      long[] arguments = parseArguments(line);
+      try {
+        if (new Call(threadId, identifyCall(call.get(), arguments), arguments)
+            .mayWaitOnDescriptor(descriptorNumber)) {
+          return true;
+        }
+      } catch (IOException _) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long[] parseArguments(String line) {
+    return Stream.of(line.split(" ", -1))
+        .skip(1)
+        .mapToLong(field -> Long.parseUnsignedLong(field.substring("0x".length()), 16))
+        .toArray();
   }
 
   /** The line has no arguments if the thread is running. */
@@ -161,6 +185,35 @@ final class WaitDecoder {
         case FUTEX_WAIT, FUTEX_WAITV, MQ_TIMEDRECEIVE, MQ_TIMEDSEND, RESTART_SYSCALL ->
             createEventWait(Optional.of(Timeout.createUnknown()));
       };
+    }
+
+    boolean mayWaitOnDescriptor(int descriptorNumber) throws IOException {
+      return switch (call) {
+        case READ, READV, RECVFROM, RECVMSG, RECVMMSG, ACCEPT, ACCEPT4 ->
+            (int) arguments[0] == descriptorNumber;
+        case POLL, PPOLL -> isInPollSet(descriptorNumber);
+        case SELECT, PSELECT6 -> isInReadSet(descriptorNumber);
+        case IO_URING_ENTER, RESTART_SYSCALL -> true;
+        default -> false;
+      };
+    }
+
+    private boolean isInPollSet(int descriptorNumber) throws IOException {
+      ByteBuffer entries = process.readMemory(arguments[0], (int) arguments[1] * POLL_ENTRY_BYTES);
+      for (int offset = 0; offset < entries.limit(); offset += POLL_ENTRY_BYTES) {
+        if (entries.getInt(offset) == descriptorNumber) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean isInReadSet(int descriptorNumber) throws IOException {
+      if (descriptorNumber >= (int) arguments[0] || arguments[1] == 0) {
+        return false;
+      }
+      byte bits = process.readMemory(arguments[1] + descriptorNumber / Byte.SIZE, 1).get(0);
+      return (bits & (1 << (descriptorNumber % Byte.SIZE))) != 0;
     }
 
     private ThreadWait decodeChildWait(long options) {

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
+import dev.freezeframe.worker.disturbance.IdleProcess;
 import dev.freezeframe.worker.linux.OpenFile;
 import dev.freezeframe.worker.linux.ProcessStatus;
 import dev.freezeframe.worker.linux.ProcessTable;
@@ -8,7 +9,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,14 +24,20 @@ final class BackgroundJobs {
 
   private static final int READ_CALL_NUMBER = SeccompFilter.selectNumber(0, 63);
 
+  /** A server that sleeps between nonblocking calls of {@code accept} wakes at least this often. */
+  private static final Duration MAX_ACCEPT_INTERVAL = Duration.ofSeconds(5);
+
   private final ProcessTable table = new ProcessTable();
-  private final Set<Path> listeningSockets = new HashSet<>(OpenFile.listListeningSockets());
+  private final Set<Path> listeningSockets = OpenFile.listListeningSockets();
+
+  /** Includes UDP clients, because {@code sendto} binds a socket. */
+  private final Set<Path> boundSockets = new HashSet<>(listeningSockets);
 
   /** Whether a job other than a server could be woken by the end of a pipe. */
   private boolean hasPossibleReader;
 
   private BackgroundJobs() {
-    listeningSockets.addAll(OpenFile.listUnconnectedUdpSockets());
+    boundSockets.addAll(OpenFile.listUnconnectedUdpSockets());
   }
 
   /** Returns those of {@code rootPids} that are no server and may still write something new. */
@@ -44,6 +53,15 @@ final class BackgroundJobs {
       }
     }
     return unfinishedPids;
+  }
+
+  /** Returns the time after which every pending timeout of at most {@code limit} has expired. */
+  static Optional<Duration> findLongestTimeout(List<Integer> pids, Duration limit) {
+    var table = new ProcessTable();
+    return pids.stream()
+        .flatMap(pid -> new IdleProcess(pid, table).listTimeouts().stream())
+        .filter(timeout -> timeout.isPositive() && timeout.compareTo(limit) <= 0)
+        .max(Comparator.naturalOrder());
   }
 
   /** Includes the parent of servers, such as a shell or {@code npm start}. */
@@ -64,9 +82,19 @@ final class BackgroundJobs {
     return hasServerChild;
   }
 
-  /** Agents that hold keys, such as {@code ssh-agent}, hide their sockets from other processes. */
+  /**
+   * A process that listens without waiting for a client, such as the master of a preforking server,
+   * must not be in a long sleep, after which it would continue by itself. Agents that hold keys,
+   * such as {@code ssh-agent}, hide their sockets from other processes.
+   */
   private boolean isListening(int pid) throws IOException {
-    return OpenFile.listFiles(pid).stream().map(OpenFile::path).anyMatch(listeningSockets::contains)
+    var process = new IdleProcess(pid, table);
+    return process.isWaitingOnSocket(boundSockets)
+        || (OpenFile.listFiles(pid).stream()
+                .map(OpenFile::path)
+                .anyMatch(listeningSockets::contains)
+            && process.listTimeouts().stream()
+                .allMatch(timeout -> timeout.compareTo(MAX_ACCEPT_INTERVAL) <= 0))
         || (readProgramName(pid).endsWith("-agent")
             && !Files.isReadable(Path.of("/proc/" + pid + "/fd")));
   }

@@ -36,6 +36,9 @@ final class BackgroundMonitor {
    */
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(30);
 
+  /** The time for a thread to act on an expired timeout. */
+  private static final Duration WAKEUP_MARGIN = Duration.ofMillis(500);
+
   private static final Duration MIN_POLL_DELAY = Duration.ofMillis(1);
   private static final Duration MAX_POLL_DELAY = Duration.ofMillis(100);
 
@@ -114,7 +117,8 @@ final class BackgroundMonitor {
 
   /**
    * A job can open an output later, so its descriptors do not show that it has finished. Only idle
-   * servers may be killed without failing the task.
+   * servers may be killed without failing the task, and only after the timeouts of at most {@link
+   * #JOB_TIMEOUT} that were pending when they became idle have expired.
    */
   private SandboxExit waitForRemainingJobs() throws IOException, InterruptedException {
     if (sandbox.listRootPids().isEmpty()) {
@@ -123,13 +127,18 @@ final class BackgroundMonitor {
     Duration deadline = executionTime.plus(JOB_TIMEOUT);
     Set<FileStatus> initialStatuses = files.readOutputStatuses();
     ProcessUsage previousUsage = ProcessUsage.readUsage(listPids());
-    while (!waitUntil(() -> sandbox.listRootPids().isEmpty(), executionTime.plus(GRACE_PERIOD))) {
+    boolean hasAwaitedTimeouts = false;
+    Duration period = GRACE_PERIOD;
+    while (!waitUntil(() -> sandbox.listRootPids().isEmpty(), executionTime.plus(period))) {
       String processes = describeProcesses(listPids());
       ProcessUsage usage = ProcessUsage.readUsage(listPids());
       List<Integer> rootPids = sandbox.listRootPids();
       // A job that exits during the inspection can leave a child that is not among the roots.
       boolean areIdleServers =
-          usage.isIdleSince(previousUsage, MAX_IDLE_CPU_TIME)
+          usage.isIdleSince(
+                  previousUsage,
+                  MAX_IDLE_CPU_TIME.multipliedBy(
+                      Math.ceilDiv(period.toNanos(), GRACE_PERIOD.toNanos())))
               && BackgroundJobs.listUnfinishedJobs(rootPids).isEmpty()
               && rootPids.equals(sandbox.listRootPids());
       Optional<SandboxExit> openOutput = findIncompleteOutput();
@@ -146,7 +155,16 @@ final class BackgroundMonitor {
                 + processes
                 + " still run; the command must wait for them or end them");
       }
-      if (areIdleServers) {
+      Optional<Duration> timeout =
+          areIdleServers && !hasAwaitedTimeouts
+              ? BackgroundJobs.findLongestTimeout(listPids(), JOB_TIMEOUT)
+              : Optional.empty();
+      period = timeout.map(WAKEUP_MARGIN::plus).orElse(GRACE_PERIOD);
+      if (timeout.isPresent()) {
+        hasAwaitedTimeouts = true;
+        // A server that is busy at the next inspection gets a further grace period.
+        deadline = deadline.plus(period).plus(GRACE_PERIOD);
+      } else if (areIdleServers) {
         files.log().appendNotice("ending the background processes " + processes);
         break;
       }

@@ -199,6 +199,68 @@ class BackgroundProcessTest {
     }
   }
 
+  /** The cases run concurrently, because a job that never ends takes the whole timeout. */
+  @Test
+  void doesNotMistakeAJobWithASocketForAnIdleServer() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      List<TestTask> unfinishedJobs =
+          launchPythonJobs(
+              fixture,
+              "udp.sendto(b\"\", peer.getsockname()); peer.close(); time.sleep(600)",
+              "peer.close(); udp.bind(address); select.select([os.pipe()[0]], [], [])",
+              "peer.close(); tcp.listen(); time.sleep(600)");
+      List<TestTask> delayedWriters =
+          launchPythonJobs(
+              fixture,
+              "tcp.listen(); select.select([tcp], [], [], 15)",
+              "tcp.listen(); threading.Thread(target=tcp.accept, daemon=True).start();"
+                  + " time.sleep(15)");
+      List<TestTask> servers =
+          launchPythonJobs(
+              fixture,
+              "select.select([peer], [], [])",
+              "selector = select.poll(); selector.register(peer, select.POLLIN); selector.poll()",
+              "selector = select.epoll(); selector.register(peer, select.EPOLLIN); selector.poll()",
+              "socketserver.UDPServer(address, None).serve_forever()",
+              "tcp.listen(); select.select([tcp], [], [], 600)",
+              "tcp.listen(); any(select.select([tcp], [], [], 7)[0] for _ in range(600))",
+              "tcp.listen(); [time.sleep(0.2) for _ in range(6000)]");
+
+      for (TestTask task : delayedWriters) {
+        task.waitForOutput();
+        assertThat(task.directory().resolve("output")).hasContent("complete");
+      }
+      for (TestTask task : servers) {
+        assertThat(task.waitForOutput()).contains("ending the background processes");
+      }
+      for (TestTask task : unfinishedJobs) {
+        assertThat(task.exit().get(5, TimeUnit.MINUTES))
+            .isInstanceOf(SandboxExit.OutputIncomplete.class);
+      }
+    }
+  }
+
+  /** Each job has the bound UDP socket {@code peer}, and writes the output after its statements. */
+  private static List<TestTask> launchPythonJobs(LauncherFixture fixture, String... statements)
+      throws Exception {
+    List<TestTask> tasks = new ArrayList<>();
+    for (String statement : statements) {
+      tasks.add(
+          fixture.launchTask(
+              """
+              python3 -c 'import os, select, socket, socketserver, threading, time
+              address = ("127.0.0.1", 0)
+              tcp = socket.socket(); tcp.bind(address)
+              udp = socket.socket(type=socket.SOCK_DGRAM)
+              peer = socket.socket(type=socket.SOCK_DGRAM); peer.bind(address)
+              %s
+              open("output", "w").write("complete")' >/dev/null 2>&1 &
+              """
+                  .formatted(statement)));
+    }
+    return tasks;
+  }
+
   /** The procfs files of a process that is not dumpable, such as ssh-agent, belong to root. */
   @Test
   void endsAlthoughAnAgentForbidsInspection() throws Exception {
