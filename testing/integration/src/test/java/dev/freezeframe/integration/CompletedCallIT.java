@@ -97,8 +97,17 @@ class CompletedCallIT {
   }
 
   @Test
-  @KnownIssue("pause-redirects-call-on-replaced-descriptor")
   void blockedReadKeepsThePipeThatAnotherThreadHasReplaced() {
+    assertReadKeepsItsPipe(/* hasChannel= */ false);
+  }
+
+  @Test
+  @KnownIssue("pause-redirects-call-on-replaced-descriptor")
+  void blockedReadOfATaskWithAChannelKeepsItsPipe() {
+    assertReadKeepsItsPipe(/* hasChannel= */ true);
+  }
+
+  private static void assertReadKeepsItsPipe(boolean hasChannel) {
     String source =
         """
         #include <pthread.h>
@@ -129,7 +138,7 @@ class CompletedCallIT {
         printf first >&3; printf second >&4; wait
         """;
 
-    TestRun run = runProgramWithPause(source, script);
+    TestRun run = runProgramWithPause(source, script, hasChannel);
 
     assertThat(run.readArtifact("result")).isEqualTo("first");
   }
@@ -293,13 +302,22 @@ class CompletedCallIT {
    * resumed} after the resume.
    */
   private static TestRun runProgramWithPause(String source, String script) {
+    return runProgramWithPause(source, script, /* hasChannel= */ false);
+  }
+
+  private static TestRun runProgramWithPause(String source, String script, boolean hasChannel) {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.writeSource("program.c", source);
-    workflow
-        .addTask("program", probe.createCommand("cc -pthread program.c -o program; " + script))
-        .inputs("program.c")
-        .outputs("result");
+    TestWorkflow.TaskBuilder task =
+        workflow
+            .addTask("program", probe.createCommand("cc -pthread program.c -o program; " + script))
+            .inputs("program.c")
+            .outputs("result");
+    if (hasChannel) {
+      task.sendsTo("receiver");
+      workflow.addTask("receiver", "true");
+    }
     TestRun run = workflow.submit();
     probe.waitForLines("blocked", 1);
 

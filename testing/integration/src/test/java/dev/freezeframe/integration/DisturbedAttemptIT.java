@@ -224,7 +224,6 @@ class DisturbedAttemptIT {
   }
 
   @Test
-  @KnownIssue("short-pauses-shorten-countdown-loop")
   void shortPausesChangeNoResultThroughALoopOfSleeps() throws InterruptedException {
     String script =
         """

@@ -20,20 +20,28 @@ final class AdvancedTimers {
   /** Covers the error of converting a deadline between clocks, and a thread that stops late. */
   private static final Duration EXPIRY_MARGIN = Duration.ofMillis(100);
 
+  /**
+   * A stop in which the timers were examined.
+   *
+   * @param earlierTime the total length of the {@code earlierStopCount} unsampled stops before it
+   * @param addsUpSleeps whether its sleeps continue the total of those that have expired
+   */
+  record Sample(
+      long stopNanos,
+      Duration stopLength,
+      Duration earlierTime,
+      int earlierStopCount,
+      boolean addsUpSleeps) {}
+
   private record Key(int ownerId, String description) {}
 
-  private record Entry(Timer timer, Duration stoppedTime, long latestExpiryNanos) {
-    Entry(Timer timer, long stopNanos, Duration stoppedTime) {
-      this(
-          timer,
-          stoppedTime,
-          stopNanos + EXPIRY_MARGIN.toNanos() + timer.timeout().maxRemaining().toNanos());
-    }
-
-    /** A thread that has begun another wait counts its stopped time from zero. */
+  /** With {@code addsUp}, the expiry passes {@code stoppedTime} on to later sleeps. */
+  private record Entry(Timer timer, Duration stoppedTime, long latestExpiryNanos, boolean addsUp) {
+    /** A thread that has begun another wait does not continue this entry. */
     boolean hasEndedBefore(Timer next, long stopNanos) {
-      return timer.kind() == TimerKind.WAIT
-          && (stopNanos - latestExpiryNanos > 0
+      return timer.endsWithCall()
+          && ((addsUp && timer.timeout().isPollingInterval())
+              || stopNanos - latestExpiryNanos > 0
               || next.timeout().earliestExpiryNanos() - latestExpiryNanos > 0);
     }
 
@@ -45,37 +53,75 @@ final class AdvancedTimers {
 
   private final Map<Key, Entry> entries = new HashMap<>();
 
-  /**
-   * Records that {@code timers}, found in the stop that began at {@code stopNanos}, were running
-   * during that stop, which took {@code stopLength}, and during {@code earlierTime} of unsampled
-   * stops.
-   */
-  void addStoppedTime(
-      List<Timer> timers, long stopNanos, Duration stopLength, Duration earlierTime) {
+  /** The stopped time that successive sleeps have counted. Concurrent ones do not add up. */
+  private Duration expiredSleepTime = Duration.ZERO;
+
+  /** Records that {@code timers} were running during the stops of {@code sample}. */
+  void addStoppedTime(List<Timer> timers, Sample sample) {
     Map<Key, Entry> previousEntries = Map.copyOf(entries);
     entries.values().removeIf(entry -> !entry.isAdvanced());
+    for (Entry entry : previousEntries.values()) {
+      if (entry.addsUp()
+          && !entry.isAdvanced()
+          && sample.stopNanos() - getExpiryNanos(entry) >= 0) {
+        expiredSleepTime = Collections.max(List.of(expiredSleepTime, entry.stoppedTime()));
+      }
+    }
     for (Timer timer : timers) {
       var key = new Key(timer.ownerId(), timer.description());
-      Entry previous = previousEntries.get(key);
-      Duration stoppedTime = earlierTime.plus(getCountedTime(timer, stopLength));
-      if (previous == null
-          || (!previous.isAdvanced() && previous.hasEndedBefore(timer, stopNanos))) {
-        if (timer.kind() == TimerKind.EXACT || !timer.timeout().isPollingInterval()) {
-          entries.merge(
-              key, new Entry(timer, stopNanos, stoppedTime), AdvancedTimers::selectEarlier);
-        }
-      } else if (!previous.isAdvanced()) {
-        var entry = new Entry(timer, stopNanos, previous.stoppedTime().plus(stoppedTime));
-        entries.merge(key, entry, AdvancedTimers::selectEarlier);
+      Optional<Entry> previous = Optional.ofNullable(previousEntries.get(key));
+      if (previous.filter(Entry::isAdvanced).isEmpty()) {
+        createEntry(
+                timer, sample, previous.filter(it -> !it.hasEndedBefore(timer, sample.stopNanos())))
+            .ifPresent(entry -> entries.merge(key, entry, AdvancedTimers::selectEarlier));
       }
     }
   }
 
+  /** {@code continued} is the entry that an earlier sample has made for the same timer. */
+  private Optional<Entry> createEntry(Timer timer, Sample sample, Optional<Entry> continued) {
+    boolean addsUp = timer.kind() == TimerKind.SLEEP && sample.addsUpSleeps();
+    boolean isPolling =
+        continued.isEmpty()
+            && timer.kind() != TimerKind.EXACT
+            && timer.timeout().isPollingInterval();
+    if (isPolling && !addsUp) {
+      return Optional.empty();
+    }
+    Duration previousTime =
+        Collections.max(
+            List.of(
+                continued.map(Entry::stoppedTime).orElse(Duration.ZERO),
+                addsUp ? expiredSleepTime : Duration.ZERO));
+    Duration remaining = timer.timeout().maxRemaining();
+    Duration countedTime =
+        isPolling ? getPollingTime(remaining, sample) : getCountedTime(timer, sample);
+    return Optional.of(
+        new Entry(
+            timer,
+            previousTime.plus(countedTime),
+            sample.stopNanos() + EXPIRY_MARGIN.toNanos() + remaining.toNanos(),
+            addsUp));
+  }
+
   /** Within the tolerance, a wait counts only the part of a stop that precedes its expiry. */
-  private static Duration getCountedTime(Timer timer, Duration stopLength) {
-    return timer.kind() != TimerKind.WAIT || stopLength.compareTo(DisturbanceDetector.TOLERANCE) > 0
-        ? stopLength
-        : Collections.min(List.of(stopLength, timer.timeout().maxRemaining()));
+  private static Duration getCountedTime(Timer timer, Sample sample) {
+    Duration stopLength = sample.stopLength();
+    return sample
+        .earlierTime()
+        .plus(
+            !timer.endsWithCall() || stopLength.compareTo(DisturbanceDetector.TOLERANCE) > 0
+                ? stopLength
+                : Collections.min(List.of(stopLength, timer.timeout().maxRemaining())));
+  }
+
+  /** A stop of any length takes only the {@code remaining} part of one interval from a loop. */
+  private static Duration getPollingTime(Duration remaining, Sample sample) {
+    Duration maxTime = Collections.max(List.of(remaining, Duration.ZERO));
+    return Collections.min(List.of(sample.stopLength(), maxTime))
+        .plus(
+            Collections.min(
+                List.of(sample.earlierTime(), maxTime.multipliedBy(sample.earlierStopCount()))));
   }
 
   private static Entry selectEarlier(Entry first, Entry second) {
@@ -87,7 +133,8 @@ final class AdvancedTimers {
   }
 
   boolean hasPendingTimer() {
-    return entries.values().stream().anyMatch(entry -> entry.isAdvanced() && !isExpired(entry));
+    return entries.values().stream()
+        .anyMatch(entry -> (entry.isAdvanced() || entry.addsUp()) && !isExpired(entry));
   }
 
   /** Returns when the first advanced timer that matches {@code filter} can expire. */

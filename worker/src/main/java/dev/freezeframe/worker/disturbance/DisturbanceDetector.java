@@ -138,6 +138,15 @@ public final class DisturbanceDetector {
     currentStop.ifPresent(stop -> stop.needsReinspection = true);
   }
 
+  /**
+   * Returns whether a mere suspicion about the current stop justifies a rerun. A short stop does so
+   * only if the {@link DelayPolicy} counts it.
+   */
+  public boolean countsCurrentStop() {
+    return policy.countsShortStops()
+        || currentStop.filter(stop -> stop.getLength().compareTo(LONG_DELAY) > 0).isPresent();
+  }
+
   /** Returns what must be inspected if the current stop is to end now. */
   public Optional<Inspection> planInspection() {
     return currentStop.flatMap(this::planInspection);
@@ -292,7 +301,13 @@ public final class DisturbanceDetector {
 
   private void addSample(Findings findings, Duration length, boolean isLong, boolean isStop) {
     timers.addStoppedTime(
-        findings.timers(), findings.inspection().stopNanos(), length, unsampledStops.length);
+        findings.timers(),
+        new AdvancedTimers.Sample(
+            findings.inspection().stopNanos(),
+            length,
+            unsampledStops.length,
+            unsampledStops.stopCount,
+            /* addsUpSleeps= */ isLong || policy.countsShortStops()));
     firstClockReader = firstClockReader.or(findings::clockReader);
     if (isLong
         && findings.clockReader().isPresent()

@@ -48,6 +48,10 @@ final class KernelTimers {
     boolean isRearmable() {
       return kind == TimerKind.REARMABLE;
     }
+
+    boolean endsWithCall() {
+      return kind == TimerKind.WAIT || kind == TimerKind.SLEEP;
+    }
   }
 
   enum TimerKind {
@@ -55,6 +59,8 @@ final class KernelTimers {
     EXACT,
     /** The timeout of one system call. */
     WAIT,
+    /** A sleep that races other work. A loop can count such sleeps instead of reading a clock. */
+    SLEEP,
     /** It can be periodic, and its process can have several of the same description. */
     REARMABLE
   }
@@ -126,8 +132,9 @@ final class KernelTimers {
       if (wait.kind() == kind) {
         String description =
             process.describeProcess() + " " + mechanismFormat.formatted(wait.callName());
+        TimerKind timerKind = kind == Kind.SLEEPING ? TimerKind.SLEEP : TimerKind.WAIT;
         timers.add(
-            new Timer(wait.threadId(), description, wait.timeout().orElseThrow(), TimerKind.WAIT));
+            new Timer(wait.threadId(), description, wait.timeout().orElseThrow(), timerKind));
       }
     }
   }

@@ -37,6 +37,13 @@ public final class KnownProgramTraits implements ProgramTraits {
   }
 
   @Override
+  public boolean keepsDescriptors(int pid) {
+    return isStandardTool(
+        ProgramKind.classifyExecutable(
+            StoppedProcess.readLink(pid, "exe"), Path.of("/proc/" + pid, "exe")));
+  }
+
+  @Override
   public boolean mayCallPtrace(int pid) {
     var process =
         new StoppedProcess(pid, new ProcessTable(), System.nanoTime(), /* stopConfirmed= */ false);

@@ -111,10 +111,13 @@ public final class TracingFreezer implements Freezer {
   /**
    * Returns whether {@link #thaw} may be called. Otherwise {@code listener} is submitted to {@code
    * loop} once the calls have been examined.
+   *
+   * @param suspectsDescriptors see {@link TaskTracer#examineCalls}
    */
-  public synchronized boolean tryPrepareThaw(EventLoop loop, EventLoop.Action listener) {
+  public synchronized boolean tryPrepareThaw(
+      boolean suspectsDescriptors, EventLoop loop, EventLoop.Action listener) {
     if (examination.isEmpty()) {
-      examination = Optional.of(tracer.examineCalls(isStopIntact()));
+      examination = Optional.of(tracer.examineCalls(isStopIntact(), suspectsDescriptors));
       hold = Optional.empty();
       var _ = examination.get().thenRun(() -> loop.submitAction(listener));
     }

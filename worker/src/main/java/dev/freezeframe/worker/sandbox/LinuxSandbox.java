@@ -323,7 +323,8 @@ final class LinuxSandbox implements Sandbox {
         || tracingHold.isHeld()
         || !inspector.tryCompleteInspection()
         || (phase == Phase.STARTED
-            && !freezer.tryPrepareThaw(supervisor.getLoop(), this::executeIfPermitted))) {
+            && !freezer.tryPrepareThaw(
+                inspector.countsCurrentStop(), supervisor.getLoop(), this::executeIfPermitted))) {
       return;
     }
     if (phase == Phase.READY) {

@@ -122,6 +122,10 @@ final class StopInspector {
     detector.recordSignal();
   }
 
+  boolean countsCurrentStop() {
+    return detector.countsCurrentStop();
+  }
+
   void requireReinspection() {
     detector.requireReinspection();
   }

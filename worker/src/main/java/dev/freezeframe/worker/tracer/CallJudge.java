@@ -9,7 +9,6 @@ import dev.freezeframe.worker.linux.Ptrace;
 import dev.freezeframe.worker.linux.Registers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -49,20 +48,6 @@ final class CallJudge {
           BlockingCall.PAUSE,
           BlockingCall.RT_SIGSUSPEND);
 
-  /** These wait on the descriptor in their first argument. */
-  private static final Set<BlockingCall> DESCRIPTOR_CALLS =
-      EnumSet.of(
-          BlockingCall.ACCEPT,
-          BlockingCall.ACCEPT4,
-          BlockingCall.READ,
-          BlockingCall.READV,
-          BlockingCall.RECVFROM,
-          BlockingCall.RECVMSG,
-          BlockingCall.SENDMSG,
-          BlockingCall.SENDTO,
-          BlockingCall.WRITE,
-          BlockingCall.WRITEV);
-
   private static final Set<TransferCall> PLAIN_TRANSFERS =
       EnumSet.of(
           TransferCall.READ, TransferCall.WRITE, TransferCall.PREAD64, TransferCall.PWRITE64);
@@ -81,11 +66,18 @@ final class CallJudge {
 
   private final ProcessTable table;
   private final ProgramTraits traits;
+  private final SharedDescriptors descriptors;
   private final ProcessMemory memory = new ProcessMemory();
 
   CallJudge(ProcessTable table, ProgramTraits traits) {
     this.table = table;
     this.traits = traits;
+    descriptors = new SharedDescriptors(table, traits);
+  }
+
+  /** See {@link TaskTracer#examineCalls}. */
+  void setSuspectsDescriptors(boolean suspects) {
+    descriptors.setSuspected(suspects);
   }
 
   static boolean isRestartCode(long result) {
@@ -98,10 +90,13 @@ final class CallJudge {
     if (!registers.isReturningFromCall()) {
       return UNAFFECTED;
     }
-    if (result < 0 && result != EINTR) {
-      return result == ERESTARTSYS && hasLostDescriptor(thread, registers)
+    if (result == ERESTARTSYS) {
+      return hasLostDescriptor(thread, registers)
           ? new CallOutcome.Interrupted(describeCall(registers.getCallNumber()))
-          : UNAFFECTED;
+          : judgeDescriptor(thread, registers).orElse(UNAFFECTED);
+    }
+    if (result < 0 && result != EINTR) {
+      return UNAFFECTED;
     }
     if (!registers.usesNativeConvention()) {
       // The result is also 0 at the entry of a program or a signal handler.
@@ -127,37 +122,38 @@ final class CallJudge {
       return interrupted;
     }
     try {
-      CallOutcome outcome = new Transfer(thread, call.get(), registers, memory).findOutcome();
-      if (call.get() == TransferCall.WRITE
-          && result != registers.getArgument(2)
+      var transfer = new Transfer(thread, call.get(), registers, memory);
+      CallOutcome outcome = transfer.findOutcome();
+      if ((call.get() == TransferCall.WRITE || call.get() == TransferCall.WRITEV)
+          && transfer.hasShortCount()
           && hasLostDescriptor(thread, registers)) {
         return interrupted;
       }
-      return outcome instanceof CallOutcome.Shortened && repeatsTransfer(thread, call.get())
+      if (!(outcome instanceof CallOutcome.Shortened)) {
+        return outcome;
+      }
+      return repeatsTransfer(thread, call.get())
           ? UNAFFECTED
-          : outcome;
+          : judgeDescriptor(thread, registers).orElse(outcome);
     } catch (IOException _) {
       return interrupted;
     }
   }
 
-  /**
-   * Returns whether another thread has closed the descriptor of an interrupted call, or replaced it
-   * by a file on which no call is interrupted. The call itself has kept the original file open.
-   */
+  /** Judges a call that the kernel is about to restart, or the worker to complete. */
+  private Optional<CallOutcome> judgeDescriptor(TaskThread thread, Registers registers) {
+    int number = registers.getCallNumber();
+    return registers.usesNativeConvention()
+            && descriptors.mayBeReplaced(thread, number, registers.getArgument(0))
+        ? Optional.of(
+            new CallOutcome.Interrupted(
+                describeCall(number) + " on a descriptor that its other threads can replace"))
+        : Optional.empty();
+  }
+
   private boolean hasLostDescriptor(TaskThread thread, Registers registers) {
-    if (!registers.usesNativeConvention()
-        || BlockingCall.findCall(registers.getCallNumber())
-            .filter(DESCRIPTOR_CALLS::contains)
-            .isEmpty()
-        || thread.readStatus(table).getNumber("Threads") <= 1) {
-      return false;
-    }
-    try {
-      return FileKind.classifyDescriptor(thread, registers.getArgument(0)) == FileKind.STORAGE;
-    } catch (IOException e) {
-      return e instanceof NoSuchFileException;
-    }
+    return registers.usesNativeConvention()
+        && descriptors.isLost(thread, registers.getCallNumber(), registers.getArgument(0));
   }
 
   /** A restart would begin a timeout anew, so that repeated stops could postpone it for ever. */
@@ -235,8 +231,13 @@ final class CallJudge {
   private boolean isRestartedCall(TaskThread thread, Call call) throws IOException {
     Optional<BlockingCall> wait = BlockingCall.findCall(call.number());
     return wait.filter(RESTARTED_CALLS::contains).isPresent()
-        || (wait.equals(Optional.of(BlockingCall.READ))
-            && FileKind.classifyDescriptor(thread, call.arguments().getFirst()) == FileKind.PIPE);
+        || (wait.equals(Optional.of(BlockingCall.READ)) && isOriginalPipe(thread, call));
+  }
+
+  private boolean isOriginalPipe(TaskThread thread, Call call) throws IOException {
+    long descriptorNumber = call.arguments().getFirst();
+    return FileKind.classifyDescriptor(thread, descriptorNumber) == FileKind.PIPE
+        && !descriptors.mayBeReplaced(thread, call.number(), descriptorNumber);
   }
 
   /** A FUSE server can answer any interrupted request with {@code EINTR}. */
@@ -250,9 +251,8 @@ final class CallJudge {
     if (transfer.isEmpty()) {
       return LocalCall.hasNumber(call.number());
     }
-    FileKind kind = FileKind.classifyDescriptor(thread, call.arguments().getFirst());
-    return kind == FileKind.STORAGE
-        || (kind == FileKind.PIPE
+    return FileKind.classifyDescriptor(thread, call.arguments().getFirst()) == FileKind.STORAGE
+        || (isOriginalPipe(thread, call)
             && (repeatsTransfer(thread, transfer.get())
                 || Long.compareUnsigned(call.arguments().get(2), PIPE_BUF) <= 0));
   }

@@ -13,6 +13,9 @@ public interface ProgramTraits {
   /** Returns whether it reads the remaining bytes after a short count. */
   boolean repeatsShortRead(int pid);
 
+  /** Returns whether it is known to replace no descriptor on which one of its threads waits. */
+  boolean keepsDescriptors(int pid);
+
   /** Returns whether it can call {@code ptrace} without starting another program. */
   boolean mayCallPtrace(int pid);
 

@@ -126,8 +126,12 @@ public final class TaskTracer implements AutoCloseable {
   /**
    * Must complete before each thaw. A failure counts as an interruption. The result is false if the
    * tracer thread is blocked, so that the threads which it holds cannot continue.
+   *
+   * @param suspectsDescriptors whether a blocked call counts as interrupted if another thread can
+   *     have replaced its descriptor
    */
-  public CompletableFuture<Boolean> examineCalls(boolean stopConfirmed) {
+  public CompletableFuture<Boolean> examineCalls(
+      boolean stopConfirmed, boolean suspectsDescriptors) {
     return submitRequest(
             false,
             () -> {
@@ -136,7 +140,7 @@ public final class TaskTracer implements AutoCloseable {
               if (debuggerUsed) {
                 getTracees().discardAttachmentSignals();
               }
-              getTracees().examineCalls(stopConfirmed);
+              getTracees().examineCalls(stopConfirmed, suspectsDescriptors);
               return true;
             })
         .copy()

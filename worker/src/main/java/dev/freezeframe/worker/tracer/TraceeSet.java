@@ -168,7 +168,8 @@ final class TraceeSet {
    * Unless the stop is {@code confirmed}, it can still reach a thread in any call, so all threads
    * stay seized until the thaw.
    */
-  void examineCalls(boolean confirmed) {
+  void examineCalls(boolean confirmed, boolean suspectsDescriptors) {
+    context.judge().setSuspectsDescriptors(suspectsDescriptors);
     Predicate<TaskThread> needsRegisters =
         thread ->
             !confirmed

@@ -51,6 +51,10 @@ final class Transfer {
     return remainder.isEmpty() ? UNAFFECTED : judgeShortCount(remainder.get());
   }
 
+  boolean hasShortCount() throws IOException {
+    return findRemainder().isPresent();
+  }
+
   private Optional<Range> findRemainder() throws IOException {
     long offset = registers.getResult();
     return switch (call) {

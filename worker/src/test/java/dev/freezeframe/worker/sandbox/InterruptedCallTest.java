@@ -4,6 +4,8 @@ import static dev.freezeframe.worker.sandbox.LauncherFixture.sendSignal;
 import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.worker.disturbance.DelayPolicy;
+import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.ThreadStatus;
@@ -28,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnumSource(names = {"NAMESPACES_SIGNAL", "SUBREAPER_SIGNAL", "NAMESPACES_CGROUP"})
 class InterruptedCallTest {
   private static final int GATE_COUNT = 3;
+  private static final DelayPolicy SHORT_STOP_POLICY =
+      new DelayPolicy(/* isObserved= */ false, /* countsShortStops= */ true);
 
   private static Path program;
 
@@ -300,6 +304,67 @@ class InterruptedCallTest {
     task.waitForExit();
     assertThat(task.sandbox().findDisturbance().orElseThrow().message())
         .endsWith("which a stop interrupts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"read redirect", "read reopen", "write redirect", "write reopen"})
+  void callWhoseDescriptorIsNowAnotherPipeDisturbs(String arguments, @TempDir Path directory)
+      throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            "exec %s %s"
+                .formatted(
+                    TestPrograms.compileProgram(directory, "replace_descriptor"), arguments));
+    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
+    waitForHeartbeatOrExit(task, 1);
+
+    stopAndContinueReader(task);
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .contains("on a descriptor that its other threads can replace");
+  }
+
+  @Test
+  void callWhoseDescriptorAnEndedThreadHasReplacedDisturbs() throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            """
+            exec python3 -c 'import os, threading
+            (first, _), (second, writer) = os.pipe(), os.pipe()
+            def replace_descriptor():
+                while "pipe_read" not in open("/proc/self/wchan").read(): pass
+                os.dup2(second, first)
+                os.write(writer, b"x")
+                open("heartbeat", "w").write("x")
+            threading.Thread(target=replace_descriptor).start()
+            os.read(first, 1)'
+            """);
+    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
+    waitForHeartbeatOrExit(task, 1);
+    waitUntil(() -> ProcessTable.listThreadIds(task.listPids().getFirst()).size() == 1);
+
+    stopAndContinueReader(task);
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .contains("on a descriptor that its other threads can replace");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"xz -T2", "python3 -c 'import sys; sys.stdin.buffer.read()'"})
+  void blockedReadOfAStandardToolOrASingleThreadDoesNotDisturb(String reader) throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            "{ seq 300000; until [ -e end ]; do echo >>heartbeat; sleep 0.02; done; } | %s >/dev/null"
+                .formatted(reader));
+    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
+    waitForHeartbeatOrExit(task, 10);
+
+    stopAndContinueReader(task);
+
+    assertThat(task.waitForOutput()).isEmpty();
+    assertThat(task.sandbox().findDisturbance().filter(Disturbance::affectsSuccess)).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
-/* Blocks a thread in a call on a pipe, and then closes its descriptor or replaces it by a file.
- * The arguments are "read" or "write", and "close" or "replace". It exits once the file end exists.
+/* Blocks a thread in a call on a pipe, and then closes its descriptor or replaces it. The
+ * arguments are "read" or "write", and "close", "replace" (by a file), "redirect" (to another pipe)
+ * or "reopen" (close, and reuse for a pipe). It exits once the file end exists.
  */
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -40,6 +41,13 @@ int main(int argument_count, char **arguments) {
   while (!is_blocked()) usleep(1000);
   if (strcmp(arguments[2], "close") == 0) {
     close(descriptor);
+  } else if (strcmp(arguments[2], "redirect") == 0) {
+    if (pipe(ends) != 0) return 2;
+    dup2(ends[is_read ? 0 : 1], descriptor);
+  } else if (strcmp(arguments[2], "reopen") == 0) {
+    if (pipe(ends) != 0) return 2;
+    close(descriptor);
+    if (dup(ends[is_read ? 0 : 1]) != descriptor) return 2;
   } else {
     dup2(file, descriptor);
   }
