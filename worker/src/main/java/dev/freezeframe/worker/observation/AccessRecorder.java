@@ -213,16 +213,13 @@ public final class AccessRecorder implements SystemCallHandler {
     workingDirectory.beginCall(call, listener.getThreadId());
     switch (call) {
       case RT_SIGACTION -> interruptions.handleSignalAction(arguments);
-      case KILL, PIDFD_SEND_SIGNAL, RT_SIGQUEUEINFO, TKILL ->
-          interruptions.recordSentSignal(arguments.getInteger(1));
       // libseccomp tests for the flag with a null program.
       case SECCOMP ->
           hasRequestedListener |=
               (arguments.getInteger(1) & SECCOMP_FILTER_FLAG_NEW_LISTENER) != 0
                   && listener.getArgument(2) != 0;
-      case RT_TGSIGQUEUEINFO, TGKILL -> interruptions.recordSentSignal(arguments.getInteger(2));
       case RENAME, RENAMEAT, RENAMEAT2 -> prepareRename(call, arguments, listener.getThreadId());
-      default -> {}
+      default -> interruptions.recordSignalSource(call, arguments);
     }
     if (incompletenessReason.isPresent()) {
       return;

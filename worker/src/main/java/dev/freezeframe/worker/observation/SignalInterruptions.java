@@ -1,7 +1,9 @@
 package dev.freezeframe.worker.observation;
 
 import dev.freezeframe.worker.linux.ProcessMemory;
+import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SeccompListener;
+import dev.freezeframe.worker.linux.ThreadStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -41,22 +43,34 @@ final class SignalInterruptions {
       Pattern.compile("(/usr)?/bin/(csplit|sort|xz)");
 
   /**
-   * The {@link #RESTARTED_SIGNALS}, SIGALRM, SIGVTALRM, SIGPROF, SIGIO and the real-time signals of
-   * POSIX timers, which come from the kernel.
+   * The {@link #RESTARTED_SIGNALS}, SIGALRM, SIGURG, SIGVTALRM, SIGPROF, SIGIO and the real-time
+   * signals of POSIX timers, which come from the kernel.
    */
   private static final List<Integer> KERNEL_SIGNALS =
       Stream.of(
               RESTARTED_SIGNALS,
-              List.of(14, 26, 27, 29),
+              List.of(14, 23, 26, 27, 29),
               IntStream.rangeClosed(34, 64).boxed().toList())
           .flatMap(List::stream)
           .toList();
 
   /**
-   * SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2 and SIGTERM, which count only once they are sent:
-   * compilers and Python have handlers.
+   * All other signals but SIGKILL and SIGSTOP. They count only once the task sends them or asks the
+   * kernel to: compilers and Python have handlers.
    */
-  static final List<Integer> USER_SIGNALS = List.of(1, 2, 3, 10, 12, 15);
+  static final List<Integer> USER_SIGNALS =
+      IntStream.rangeClosed(1, 64)
+          .boxed()
+          .filter(signal -> signal != 9 && signal != 19 && !KERNEL_SIGNALS.contains(signal))
+          .toList();
+
+  /** SIGHUP, SIGINT, SIGQUIT, SIGTSTP, SIGTTIN and SIGTTOU. */
+  private static final List<Integer> TERMINAL_SIGNALS = List.of(1, 2, 3, 20, 21, 22);
+
+  private static final int SIGXCPU = 24;
+
+  /** The offset of {@code sigev_signo} in {@code struct sigevent}. */
+  private static final int EVENT_SIGNAL_OFFSET = 8;
 
   static final List<Integer> HANDLED_SIGNALS =
       Stream.concat(KERNEL_SIGNALS.stream(), USER_SIGNALS.stream()).toList();
@@ -68,6 +82,7 @@ final class SignalInterruptions {
   private static final long SA_RESTART = 0x10000000;
   private static final int FLAGS_OFFSET = 8;
 
+  private final ProcessTable table = new ProcessTable();
   private final Set<Integer> interruptingSignals = new HashSet<>();
   private final Set<Integer> possibleSignals = new HashSet<>(KERNEL_SIGNALS);
   private OptionalLong expectedCallId = OptionalLong.empty();
@@ -101,8 +116,41 @@ final class SignalInterruptions {
             && RESTARTABLE_PROGRAM.matcher(executablePath).matches());
   }
 
-  void recordSentSignal(int signal) {
-    possibleSignals.add(signal);
+  /** Notes the signals that {@code call} sends, or has the kernel send later. */
+  void recordSignalSource(ObservedCall call, CallArguments arguments) throws IOException {
+    switch (call) {
+      case KILL, PIDFD_SEND_SIGNAL, PRCTL, RT_SIGQUEUEINFO, TKILL ->
+          possibleSignals.add(arguments.getInteger(1));
+      case FCNTL -> possibleSignals.add(arguments.getInteger(2));
+      case RT_TGSIGQUEUEINFO, TGKILL -> {
+        if (!isCallingThread(arguments.getInteger(1), arguments.listener())) {
+          possibleSignals.add(arguments.getInteger(2));
+        }
+      }
+      case MQ_NOTIFY, TIMER_CREATE -> {
+        if (arguments.listener().getArgument(1) != 0) {
+          possibleSignals.add(
+              arguments
+                  .readBytes(1, EVENT_SIGNAL_OFFSET + Integer.BYTES)
+                  .getInt(EVENT_SIGNAL_OFFSET));
+        }
+      }
+      case IOCTL -> possibleSignals.addAll(TERMINAL_SIGNALS);
+      case SETRLIMIT -> possibleSignals.add(SIGXCPU);
+      case PRLIMIT64 -> {
+        if (arguments.listener().getArgument(2) != 0) {
+          possibleSignals.add(SIGXCPU);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** A thread handles its own signal, as that of {@code abort}, before its next call. */
+  private boolean isCallingThread(int namespaceThreadId, SeccompListener listener) {
+    int threadId = listener.getThreadId();
+    String threadIds = ThreadStatus.readStatus(table, threadId, threadId).getField("NSpid");
+    return ("\t" + threadIds).endsWith("\t" + namespaceThreadId);
   }
 
   /** A gap in the IDs is a call that was interrupted, and then either restarted or failed. */

@@ -8,6 +8,7 @@ import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.worker.sandbox.LauncherKind;
+import dev.freezeframe.worker.sandbox.TestPrograms;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -149,6 +151,48 @@ class RootObservationTest {
 
     assertThat(interrupted.recorder().mayHaveFailedCall(0)).isTrue();
     assertThat(plain.recorder().mayHaveFailedCall(0)).isFalse();
+  }
+
+  /** Each {@code source} makes the kernel or another process send {@code signal} once or more. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SIGPIPE | send_signals(getpid())",
+        "SIGTSTP | send_signals(getpid())",
+        "SIGABRT | send_to_thread(getpid())",
+        "SIGURG  | send_urgent_data()",
+        "SIGUSR1 | start_timer()",
+        "SIGUSR2 | request_io_signal()",
+        "SIGINT  | type_interrupts()"
+      })
+  void detectsACallThatAnySignalHasFailed(
+      String signal, String source, @TempDir Path programDirectory) throws Exception {
+    Path program =
+        TestPrograms.compileProgram(
+            programDirectory,
+            "interrupt_call",
+            "-DSIGNAL=%s '-DSOURCE=%s'".formatted(signal, source));
+    build.createFiles("cp " + program + " program");
+
+    ObservedBuild.Execution execution = build.launchCommand("./program");
+
+    assertThat(execution.task().waitForOutput()).isEqualTo("EINTR\n");
+    assertThat(execution.recorder().mayHaveFailedCall(0)).isTrue();
+  }
+
+  @Test
+  void signalThatAThreadRaisesItselfFailsNoCall() throws Exception {
+    ObservedBuild.Execution execution =
+        build.launchCommand(
+            """
+            python3 -c 'import os, signal
+            signal.signal(signal.SIGABRT, lambda *_: None)
+            signal.raise_signal(signal.SIGABRT)'
+            """);
+    execution.task().waitForOutput();
+
+    assertThat(execution.recorder().mayHaveFailedCall(/* exitSignal= */ 6)).isFalse();
   }
 
   /** Like libuv, the program goes on without a ring. */

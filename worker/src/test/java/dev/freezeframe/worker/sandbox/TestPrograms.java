@@ -17,7 +17,7 @@ public final class TestPrograms {
     return compileProgram(directory, name, "-pthread");
   }
 
-  static Path compileProgram(Path directory, String name, String options) throws Exception {
+  public static Path compileProgram(Path directory, String name, String options) throws Exception {
     try (InputStream source = TestPrograms.class.getResourceAsStream(name + ".c")) {
       Files.copy(source, directory.resolve(name + ".c"));
     }

@@ -1,0 +1,90 @@
+/* Calls access until a handler for SIGNAL fails it. The expression SOURCE causes those signals. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/socket.h>
+#include <time.h>
+#include <unistd.h>
+
+#ifndef SIGNAL
+#define SIGNAL SIGUSR1
+#define SOURCE start_timer()
+#endif
+
+static pid_t child_pid;
+
+static void handle_signal(int signal_number) { (void)signal_number; }
+
+/* Returns 0 in the parent. The child gets 1 after each further 100 microseconds. */
+static int wait_in_child(void) {
+  static int is_child;
+  if (!is_child) is_child = (child_pid = fork()) == 0;
+  if (is_child) usleep(100);
+  return is_child;
+}
+
+void send_signals(pid_t pid) {
+  while (wait_in_child()) kill(pid, SIGNAL);
+}
+
+void send_to_thread(pid_t pid) {
+  while (wait_in_child()) tgkill(pid, pid, SIGNAL);
+}
+
+void send_urgent_data(void) {
+  int ends[2];
+  char byte;
+  socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+  fcntl(ends[0], F_SETOWN, getpid());
+  while (wait_in_child()) {
+    if (send(ends[1], "x", 1, MSG_OOB) != 1) exit(2);
+    recv(ends[0], &byte, 1, MSG_OOB);
+    recv(ends[0], &byte, 1, MSG_DONTWAIT);
+  }
+}
+
+void start_timer(void) {
+  timer_t timer;
+  struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGNAL};
+  timer_create(CLOCK_MONOTONIC, &event, &timer);
+  timer_settime(timer, 0, &(struct itimerspec){{0, 200000}, {0, 200000}}, NULL);
+}
+
+void request_io_signal(void) {
+  int ends[2];
+  char byte;
+  if (pipe(ends) != 0) exit(2);
+  fcntl(ends[0], F_SETOWN, getpid());
+  fcntl(ends[0], F_SETSIG, SIGNAL);
+  fcntl(ends[0], F_SETFL, O_ASYNC);
+  while (wait_in_child()) {
+    if (write(ends[1], "x", 1) != 1 || read(ends[0], &byte, 1) != 1) exit(2);
+  }
+}
+
+/* The first terminal that a session leader opens becomes its controlling terminal. */
+void type_interrupts(void) {
+  int master = posix_openpt(O_RDWR | O_NOCTTY | O_NONBLOCK);
+  if (unlockpt(master) != 0 || open(ptsname(master), O_RDWR) < 0) exit(2);
+  signal(SIGHUP, SIG_IGN);
+  while (wait_in_child()) {
+    if (write(master, "\003", 1) != 1) exit(2);
+  }
+}
+
+int main(void) {
+  setsid();
+  sigaction(SIGNAL, &(struct sigaction){.sa_handler = handle_signal}, NULL);
+  SOURCE;
+  while (access(".", F_OK) == 0) continue;
+  int error_number = errno;
+  sigset_t signals;
+  sigfillset(&signals);
+  sigprocmask(SIG_BLOCK, &signals, NULL);
+  if (child_pid > 0) kill(child_pid, SIGKILL);
+  puts(error_number == EINTR ? "EINTR" : "other");
+  return 0;
+}
