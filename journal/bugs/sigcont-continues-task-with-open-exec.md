@@ -11,5 +11,7 @@
 - **Still open:** The kernel cannot pass a thread from one tracer to another, so only a signal stop holds a process just before a debugger
   attaches and just after it detaches. For `backtrace` that includes the start of gdb. A worker without namespaces and without root may
   install no filter, and lifts the hold for the whole session.
-- **Rejected:** Choosing the cgroup freezer wherever it is available. A worker that is given a cgroup uses it already, an ordinary user
+- **Rejected:** `no_new_privs`, with which any worker could install the filter. It disables `sudo` and file capabilities in the command of
+  `exec`, which are how an ordinary user's gdb attaches under Yama, and would leave the window around each attachment.
+- **Also rejected:** Choosing the cgroup freezer wherever it is available. A worker that is given a cgroup uses it already, an ordinary user
   rarely has another, and gdb cannot attach to a frozen cgroup, so `backtrace` needs the same signal stop there.

@@ -15,11 +15,11 @@ final class ReleasedThreads {
   private final Map<TaskThread, List<String>> schedulerStates = new HashMap<>();
   private boolean threadScheduled;
 
-  /** {@code thread} must be in a signal stop. */
+  /** {@code thread} must be stopped. One that has been added keeps its earlier state. */
   synchronized void addThread(TaskThread thread) {
     // A thread shows its stop before its last switch. This read waits until it has left the CPU.
     table.readText(thread.pid(), "task/" + thread.threadId() + "/syscall");
-    schedulerStates.put(thread, readSchedulerState(thread));
+    schedulerStates.putIfAbsent(thread, readSchedulerState(thread));
   }
 
   /** Must precede the worker's own attachment, which also schedules {@code thread}. */

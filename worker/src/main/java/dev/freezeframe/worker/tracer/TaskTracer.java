@@ -4,7 +4,9 @@ import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ThreadPriority;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,12 @@ public final class TaskTracer implements AutoCloseable {
    */
   public record Debugger(IntPredicate pidFilter, boolean mayContinue) {}
 
+  /** What the debuggers of a process may do to it. */
+  private enum Release {
+    READ_ONLY,
+    CONTINUABLE
+  }
+
   private final Supplier<TraceeSet> traceeSetFactory;
   private final OpenCompletions completions;
   private final ReleasedThreads releasedThreads = new ReleasedThreads();
@@ -57,6 +65,9 @@ public final class TaskTracer implements AutoCloseable {
 
   /** Only the tracer thread uses these. */
   private final List<Debugger> debuggers = new ArrayList<>();
+
+  /** The processes that have been left to a debugger in the current stop. */
+  private final Map<Integer, Release> releasesByPid = new HashMap<>();
 
   private boolean debuggerUsed;
   private boolean holding;
@@ -136,6 +147,7 @@ public final class TaskTracer implements AutoCloseable {
             false,
             () -> {
               holding = false;
+              releasesByPid.clear();
               releasedThreads.clear();
               if (debuggerUsed) {
                 getTracees().discardAttachmentSignals();
@@ -182,15 +194,31 @@ public final class TaskTracer implements AutoCloseable {
   }
 
   private boolean applyHold() {
-    boolean complete = getTracees().holdThreads(() -> closed);
+    // A debugger that attaches while its process is seized again would be refused.
+    releasesByPid
+        .entrySet()
+        .removeIf(entry -> !findRelease(entry.getKey()).equals(Optional.of(entry.getValue())));
+    boolean complete =
+        getTracees().holdThreads(pid -> !releasesByPid.containsKey(pid), () -> closed);
     if (debuggers.isEmpty()) {
       return complete;
     }
     getTracees()
         .releaseProcesses(
-            pid -> findDebuggers(pid).findAny().isPresent(),
-            pid -> findDebuggers(pid).allMatch(Debugger::mayContinue));
+            pid -> findRelease(pid).isPresent(),
+            pid -> findRelease(pid).equals(Optional.of(Release.CONTINUABLE)))
+        .forEach(pid -> releasesByPid.put(pid, findRelease(pid).orElseThrow()));
     return false;
+  }
+
+  private Optional<Release> findRelease(int pid) {
+    return findDebuggers(pid)
+        .findAny()
+        .map(
+            _ ->
+                findDebuggers(pid).allMatch(Debugger::mayContinue)
+                    ? Release.CONTINUABLE
+                    : Release.READ_ONLY);
   }
 
   private Stream<Debugger> findDebuggers(int pid) {

@@ -95,10 +95,12 @@ final class TraceeSet {
 
   /**
    * Keeps the threads of a confirmed stop from executing, even after a SIGCONT, and has them killed
-   * if the worker dies. Only a signal stop needs that. Returns whether it holds for all.
+   * if the worker dies. Only a signal stop needs that. Returns whether it holds for all processes
+   * that match {@code pidFilter}.
    */
-  boolean holdThreads(BooleanSupplier cancelled) {
-    boolean complete = seizeThreads(thread -> usesSignals.test(thread.pid())).isEmpty();
+  boolean holdThreads(IntPredicate pidFilter, BooleanSupplier cancelled) {
+    boolean complete =
+        seizeThreads(thread -> pidFilter.and(usesSignals).test(thread.pid())).isEmpty();
     while (tracees.values().stream().anyMatch(Tracee::isCompleting) && !cancelled.getAsBoolean()) {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       pollHeldThreads();
@@ -141,9 +143,10 @@ final class TraceeSet {
 
   /**
    * Leaves the stopped processes that match {@code pidFilter} to the freezer alone. Those that also
-   * match {@code mayBeContinued} are added to the {@link ReleasedThreads}.
+   * match {@code mayBeContinued} are added to the {@link ReleasedThreads}. Returns the PIDs that
+   * match and have no seized thread left.
    */
-  void releaseProcesses(IntPredicate pidFilter, IntPredicate mayBeContinued) {
+  List<Integer> releaseProcesses(IntPredicate pidFilter, IntPredicate mayBeContinued) {
     waitForTraps(RELEASE_TIMEOUT);
     List<Tracee> released =
         listHeldTracees().stream()
@@ -157,10 +160,17 @@ final class TraceeSet {
       }
     }
     detachIntoStop(released, RELEASE_TIMEOUT);
-    released.stream()
-        .map(Tracee::getThread)
+    List<TaskThread> threads =
+        listThreads().stream().filter(thread -> pidFilter.test(thread.pid())).toList();
+    threads.stream()
+        .filter(thread -> !tracees.containsKey(thread))
         .filter(thread -> mayBeContinued.test(thread.pid()) && usesSignals.test(thread.pid()))
         .forEach(releasedThreads::addThread);
+    return threads.stream()
+        .map(TaskThread::pid)
+        .distinct()
+        .filter(pid -> tracees.keySet().stream().noneMatch(thread -> thread.pid() == pid))
+        .toList();
   }
 
   /**

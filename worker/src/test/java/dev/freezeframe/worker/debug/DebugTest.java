@@ -238,6 +238,38 @@ class DebugTest {
     task.waitForHeartbeat();
   }
 
+  /** Each attachment and detachment makes the worker renew its hold on the other processes. */
+  @Test
+  void renewedHoldRefusesNoAttachmentOfADebugger() throws Exception {
+    assumeDebuggerCanAttach();
+    assumeTrue(kind == LauncherKind.NAMESPACES_SIGNAL, "only there both hold and filter exist");
+    TestTask task =
+        fixture.launchTask(
+            """
+            for index in 1 2 3 4; do sleep 600 & echo $! >>pids; done
+            while :; do echo >>heartbeat; done
+            """);
+    task.waitForHeartbeat();
+    task.stopSandbox();
+    String program =
+        """
+        import ctypes, os, sys, time
+        libc = ctypes.CDLL(None, use_errno=True)
+        pid = int(sys.argv[1])
+        for index in range(100):
+            # PTRACE_SEIZE and PTRACE_DETACH. The target is stopped, so it traps at once.
+            assert libc.ptrace(0x4206, pid, None, None) == 0, os.strerror(ctypes.get_errno())
+            os.waitpid(pid, 0x40000000)
+            assert libc.ptrace(17, pid, None, None) == 0
+            time.sleep(index % 16 / 1000)
+        """;
+
+    CompletableFuture<SessionResult> session =
+        startSession(task, "sh", "-c", "xargs -P 4 -n 1 python3 -c \"$0\" <pids", program);
+
+    assertThat(session.join()).isEqualTo(new SessionResult(0, "", ""));
+  }
+
   /** Like gdb, the tracer uses PTRACE_ATTACH and discards the SIGSTOP that this causes. */
   private static CompletableFuture<SessionResult> attachTracer(TestTask task) {
     String script =
