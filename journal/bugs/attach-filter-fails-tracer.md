@@ -5,4 +5,4 @@
 - **Cause:** Every task's seccomp filter reported that call to the worker, and a signal interrupts the wait for the answer.
 - **Fix:** Tasks that are not observed have [no filter](fallocate-filter-changes-result.md).
 - **Test:** `FullDiskIT#unobservedTaskGetsNoSeccompFilter`
-- **Cost:** A part of [resumed-writer-stays-traced](resumed-writer-stays-traced.md) is open again.
+- **Cost:** [resumed-writer-stays-traced](resumed-writer-stays-traced.md) needs a rule that reruns more tasks.

@@ -73,7 +73,6 @@ class CompletedCallIT {
   }
 
   @Test
-  @KnownIssue("resumed-writer-stays-traced")
   void debuggerThatNoScriptNamesCanAttachToABlockedWriter() {
     String source =
         """

@@ -289,6 +289,55 @@ class DisturbedAttemptIT {
   }
 
   @Test
+  void alarmInARecipeChangesNoResultOfAProgramBeforeLinux615() throws InterruptedException {
+    assertAlarmInRecipeChangesNoResult("./wrapper ./work");
+  }
+
+  @Test
+  @KnownIssue("alarm-in-recipe-missed-on-older-kernel")
+  void alarmInARecipeChangesNoResultOfAUtilityBeforeLinux615() throws InterruptedException {
+    assertAlarmInRecipeChangesNoResult("./wrapper cat ready gate");
+  }
+
+  /**
+   * In the first attempt, {@code recipe} reads the pipe {@code ready} and blocks until its alarm.
+   */
+  private static void assertAlarmInRecipeChangesNoResult(String recipe)
+      throws InterruptedException {
+    try (TestCluster olderCluster =
+        new TestCluster("--workers", 2)
+            .withEnvironment("JAVA_TOOL_OPTIONS", "-Dos.version=6.14")
+            .start()) {
+      TaskProbe olderProbe = olderCluster.createProbe();
+      TestWorkflow olderWorkflow = olderCluster.createWorkflow();
+      olderWorkflow.writeSource(
+          "wrapper.c",
+          "#include <unistd.h>\nint main(int count, char **words) { alarm(8); execvp(words[1], words + 1); }");
+      olderWorkflow.writeSource(
+          "work.c",
+          "#include <fcntl.h>\nint main(void) { open(\"ready\", 0); open(\"gate\", 0); }");
+      olderWorkflow.writeSource("Makefile", "all: wrapper work\n\t" + recipe + "\n");
+      String script =
+          """
+          mkfifo ready gate; (: >ready; echo >>$PROBE/ready) &
+          if [ $FREEZEFRAME_ATTEMPT != 1 ]; then cat ready; elif ! make; then printf not >result; fi
+          printf complete >>result
+          """;
+      olderWorkflow
+          .addTask("test", olderProbe.createCommand(script))
+          .inputs("wrapper.c", "work.c", "Makefile")
+          .outputs("result");
+      TestRun run = olderWorkflow.submit();
+      olderProbe.waitForLines("ready", 1);
+
+      holdPause(run, Duration.ofSeconds(3));
+
+      run.waitUntilSucceeded();
+      assertThat(run.readArtifact("result")).isEqualTo("complete");
+    }
+  }
+
+  @Test
   void disturbedSenderWithASafepointBreakpointFailsNoReceiver() {
     TestRun run = submitSensitiveSender();
     run.runJson("break", "sender", "--at", "safepoint:unreached");

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.disturbance.ThreadWait.Kind;
+import dev.freezeframe.worker.linux.ExitWatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -20,10 +21,16 @@ final class ClockReaders {
     return findClockReader(kind -> kind != ProgramKind.BUILD_TOOL);
   }
 
-  /** Describes one such process that interprets a script. */
+  /** Describes one such process that is a known interpreter or runtime. */
   Optional<String> findScriptClockReader() {
     return findClockReader(
-        List.of(ProgramKind.SHELL, ProgramKind.PYTHON, ProgramKind.AWK)::contains);
+        List.of(
+                ProgramKind.SHELL,
+                ProgramKind.PYTHON,
+                ProgramKind.AWK,
+                ProgramKind.JVM,
+                ProgramKind.EVENT_LOOP)
+            ::contains);
   }
 
   /** Children come first, because they do the work. */
@@ -35,6 +42,7 @@ final class ClockReaders {
                 findTimedWait(process)
                     .or(() -> findClockRead(process))
                     .or(() -> findNetworkConnection(process))
+                    .or(() -> findHiddenAlarm(process))
                     .filter(_ -> process.hasSameProgram())
                     .map(mechanism -> process.describeProcess() + " " + mechanism)
                     .stream())
@@ -76,6 +84,27 @@ final class ClockReaders {
               ? new ClockUse.Possible("cannot be inspected by the worker")
               : NativeCode.findClockUse(process);
     };
+  }
+
+  /**
+   * A wrapper in a recipe can have set an alarm, and only {@link AlarmExits} would see its expiry.
+   * The programs that must survive any pause are exempt.
+   */
+  private Optional<String> findHiddenAlarm(StoppedProcess process) {
+    if (ExitWatch.isSupported()) {
+      return Optional.empty();
+    }
+    boolean isExempt =
+        switch (process.getKind()) {
+          case BUILD_TOOL, UTILITY, TIMEOUT, AWK, CMAKE -> true;
+          case SHELL -> process.readArguments().stream().anyMatch(word -> word.matches("-\\w*c"));
+          case PYTHON, JVM, EVENT_LOOP, OTHER -> false;
+        };
+    return processes.stream()
+        .filter(parent -> !isExempt && parent.getPid() == process.getParentPid())
+        .filter(parent -> HelperPrograms.BUILD_DRIVER.matcher(parent.getExecutablePath()).matches())
+        .findAny()
+        .map(_ -> "may have an alarm from a recipe, whose expiry this kernel does not show");
   }
 
   private static boolean hasWait(StoppedProcess process, Kind kind) {

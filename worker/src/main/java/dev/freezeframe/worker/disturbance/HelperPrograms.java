@@ -39,7 +39,7 @@ final class HelperPrograms {
               .split("\\s+", -1));
 
   /** They start commands that their arguments do not show. */
-  private static final Pattern BUILD_DRIVER = Pattern.compile("(.*/)?(g?make|ninja)");
+  static final Pattern BUILD_DRIVER = Pattern.compile("(.*/)?(g?make|ninja)");
 
   private final StoppedProcess shell;
   private final List<StoppedProcess> processes;
@@ -50,6 +50,7 @@ final class HelperPrograms {
 
   private boolean mayPassOnAlarm;
   private boolean tracerFound;
+  private Optional<NativeFile> exemptProgram = Optional.empty();
   private final Set<NativeFile> ptraceImporters = new HashSet<>();
 
   HelperPrograms(StoppedProcess shell, List<StoppedProcess> processes) {
@@ -156,6 +157,10 @@ final class HelperPrograms {
       mayPassOnAlarm |=
           (executable.get().mayPassOnAlarm() && namesExistingProcess(arguments))
               || readArgumentScript(arguments).filter(ScriptText::mayPassOnAlarm).isPresent();
+      if (executable.equals(exemptProgram)) {
+        exemptProgram = Optional.empty();
+        return 0;
+      }
       return NativeCode.isClockFree(executable.get()) ? 0 : 1;
     }
     return shell.readScript(path).map(this::countScriptReads).orElse(1);
@@ -203,6 +208,15 @@ final class HelperPrograms {
     var _ = isClockFree(script);
     traceeProgram.ifPresent(ptraceImporters::remove);
     return tracerFound || !ptraceImporters.isEmpty();
+  }
+
+  /**
+   * Needs {@code countsTimeouts}, with which whatever can start an unknown program counts as a
+   * clock reader. One command with {@code exemptProgram} does not count.
+   */
+  boolean mayStartUnknownProgram(ScriptText script, Optional<NativeFile> exemptProgram) {
+    this.exemptProgram = exemptProgram;
+    return !isClockFree(script);
   }
 
   /** Judges a shell script that no process is executing, together with those that it sources. */

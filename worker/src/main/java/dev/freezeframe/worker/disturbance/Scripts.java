@@ -62,6 +62,27 @@ final class Scripts {
         || processes.stream().anyMatch(process -> hasScriptWithTracer(process, traceeProgram));
   }
 
+  /**
+   * Returns whether the command can start a program, other than {@code traceePid}, of which the
+   * worker does not know what it starts in turn.
+   */
+  boolean mayStartUnknownProgram(int traceePid) {
+    // While its only thread is blocked, a process without children starts nothing.
+    Optional<NativeFile> blockedProgram =
+        processes.stream()
+            .filter(process -> process.getPid() == traceePid)
+            .filter(process -> process.getStatusNumber("Threads") == 1)
+            .filter(_ -> processes.stream().noneMatch(child -> child.getParentPid() == traceePid))
+            .findAny()
+            .flatMap(StoppedProcess::readExecutable);
+    return processes.stream()
+        .limit(1)
+        .anyMatch(
+            process ->
+                new HelperPrograms(process, processes, /* countsTimeouts= */ true)
+                    .mayStartUnknownProgram(new ScriptText(command), blockedProgram));
+  }
+
   private boolean hasScriptWithTracer(StoppedProcess process, Optional<NativeFile> traceeProgram) {
     return switch (process.getKind()) {
       case SHELL ->

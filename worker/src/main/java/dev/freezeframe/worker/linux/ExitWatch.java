@@ -23,6 +23,11 @@ public final class ExitWatch implements AutoCloseable {
     this.process = process;
   }
 
+  /** Returns whether the kernel keeps an exit status. */
+  public static boolean isSupported() {
+    return IS_SUPPORTED;
+  }
+
   /** Returns nothing if the process {@code pid} is gone, or the kernel keeps no exit status. */
   public static Optional<ExitWatch> openWatch(int pid) throws ErrnoException {
     long result = IS_SUPPORTED ? SystemCall.PIDFD_OPEN.tryInvoke(pid) : -ErrnoException.ESRCH;

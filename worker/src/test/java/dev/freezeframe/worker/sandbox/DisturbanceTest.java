@@ -208,6 +208,8 @@ class DisturbanceTest {
     String reason = "stopped .* reads a clock.*";
     addCase("python3 -c 'import time\nwhile time.time(): time.sleep(600)'", reason);
     addCase("bash -c 'while sleep 600; do echo $SECONDS; done'", reason);
+    addCase(
+        "node -e 'setTimeout(() => {}, 6e5)'", "stopped .* node .*(with a timeout|read a clock)");
     addCase("while sleep 600; do :; done", UNDISTURBED);
     addCase("mkfifo source; cc -c -x c source", UNDISTURBED);
     var policy = new DelayPolicy(/* isObserved= */ false, /* countsShortStops= */ true);

@@ -177,6 +177,8 @@ class InterruptedCallTest {
       strings = {
         "strace -V >/dev/null; exec cat >/dev/null",
         "exec python3 -c 'import ctypes, sys; sys.stdin.buffer.read()'",
+        "make -v >/dev/null; exec cat >/dev/null",
+        "perl -e 1; exec cat >/dev/null",
         // The writer is still blocked when the command ends.
         "strace -V; exec 3<&0; sleep 600 <&3 >/dev/null 2>&1 & kill -KILL $$"
       })
