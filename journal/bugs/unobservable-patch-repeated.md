@@ -1,9 +1,10 @@
-# An unobservable patch is applied in every build (open)
+# An unobservable patch was applied in every build
 
 - **Found by** a model tester, with a CMake that calls `io_uring_setup`.
-- **How it shows:** The patch is applied once more in each build, and the build succeeds.
+- **How it showed:** The patch was applied once more in each build, and the build succeeded.
 - **Cause:** An unobservable edge runs in every build, on the file that it has left.
-- **Rejected, not built:** Skipping the edge as `ninja` does would reuse an unobservable result. Refusing the second change would refuse every nested build behind
-  `sccache`, which updates the files of its configuration in the same way. Running the creator first does nothing for a clone that keeps an existing directory.
-- **Fix left to try:** Keep the version that the edge found, and submit it in place of the patched file.
-- **Test:** `NinjaSourceEditsIT#unobservablePatchIsAppliedOnce`, expected to fail.
+- **Fix:** That of [vendored-patch-repeated-after-undeclared-change](vendored-patch-repeated-after-undeclared-change.md). Without observations, every change of an existing
+  undeclared file counts as a patch, unless the edge has created the file or is a nested build.
+- **Test:** `NinjaSourceEditsIT#unobservablePatchIsAppliedOnce`.
+- **Cost:** Each build with such an edge takes two runs, unless its patch is idempotent.
+- **Rejected, not built:** Skipping the edge as `ninja` does would reuse an unobservable result. Running the creator first does nothing for a clone that keeps an existing directory.

@@ -219,7 +219,8 @@ public final class NinjaCommand extends CliCommand {
         breakpoints = status.breakpoints();
 
         boolean hasNewEdges = outcome.plan().needsAnotherRun();
-        if (status.state() == RunState.CANCELLED || !(hasNewEdges || build.hasUnconfirmedRun())) {
+        if (status.state() == RunState.CANCELLED
+            || !(hasNewEdges || outcome.isDiscarded() || build.hasUnconfirmedRun())) {
           return reportStatus(status, output);
         }
         if (!status.overrides().isEmpty()) {
@@ -229,8 +230,16 @@ public final class NinjaCommand extends CliCommand {
         }
         if (runCount >= MAX_RUN_COUNT) {
           throw new IOException(
-              "the build is incomplete, because dyndep files still name further edges after %d runs"
-                  .formatted(MAX_RUN_COUNT));
+              "the build is incomplete, because %s after %d runs"
+                  .formatted(
+                      outcome.isDiscarded()
+                          ? "edges still find their own earlier patches"
+                          : "dyndep files still name further edges",
+                      MAX_RUN_COUNT));
+        }
+        if (outcome.isDiscarded()) {
+          output.printProgress("The build continues with the original files");
+          continue;
         }
         output.printProgress(
             hasNewEdges

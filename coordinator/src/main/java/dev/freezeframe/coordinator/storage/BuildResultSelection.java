@@ -104,12 +104,16 @@ final class BuildResultSelection {
 
   /** Only one worker may have the files of a failure, so they are left out if it is lost. */
   private boolean hasResult(TaskState state, Map<WorkerId, WorkerState> workers) {
+    AttemptResult result = state.getCurrent().getResult();
+    boolean hasFiles =
+        result.getSaved().getBundle().getEntriesCount() > 0 || result.getObservations().hasBlob();
     return state.getPhase() == TaskState.Phase.SUCCEEDED
         || (state.getPhase() == TaskState.Phase.FAILED
             && RunStates.isFinished(run.header())
-            && state.getCurrent().getResult().getSaved().getHoldersList().stream()
-                .map(holder -> workers.get(WorkerId.of(holder)))
-                .anyMatch(worker -> worker != null && !worker.getFenced()));
+            && (!hasFiles
+                || result.getSaved().getHoldersList().stream()
+                    .map(holder -> workers.get(WorkerId.of(holder)))
+                    .anyMatch(worker -> worker != null && !worker.getFenced())));
   }
 
   private static boolean isRequested(BuildResultRequest request, int task, int attemptNumber) {

@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.result;
 
+import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.action.PathResolver;
 import dev.freezeframe.action.UnknownAnswerException;
@@ -48,10 +49,36 @@ record DeclaredChanges(
     return names;
   }
 
+  /**
+   * Records that an execution of {@code edge} has left no result. It may have deleted the outputs,
+   * so the record keeps their time in {@code submitted}.
+   */
+  static void markFailed(
+      EdgeRecord.Builder record, BuildGraph graph, BuildEdge edge, FileView submitted)
+      throws IOException {
+    if (record.getFailed()) {
+      return;
+    }
+    long timeNanos = Long.MAX_VALUE;
+    for (String output : edge.outputs()) {
+      timeNanos =
+          Math.min(
+              timeNanos,
+              findDeclared(graph, submitted, output).map(FileEntry::getModifiedTimeNs).orElse(0L));
+    }
+    record.setFailed(true).setOutputTimeNs(timeNanos);
+  }
+
   /** Returns what the declared {@code path} leads to in the submitted files or on this host. */
   Optional<FileEntry> findSubmitted(String path) throws IOException {
+    return findDeclared(graph, submitted, path);
+  }
+
+  private static Optional<FileEntry> findDeclared(BuildGraph graph, FileView files, String path)
+      throws IOException {
     try {
-      return submitted.findEntry(tracePath(path).getLast());
+      return files.findEntry(
+          PathResolver.tracePath(files, graph.getBuildDirectory().resolve(path)).getLast());
     } catch (UnknownAnswerException _) {
       return Optional.empty();
     }
@@ -72,7 +99,9 @@ record DeclaredChanges(
         return true;
       }
       outputTimeNanos =
-          Math.min(outputTimeNanos, entry.map(FileEntry::getModifiedTimeNs).orElse(Long.MIN_VALUE));
+          Math.min(
+              outputTimeNanos,
+              entry.map(FileEntry::getModifiedTimeNs).orElse(record.getOutputTimeNs()));
     }
     if (hasOtherCommand(edge, staged, record)) {
       return true;
@@ -116,9 +145,5 @@ record DeclaredChanges(
     return staged.result().getOutputsList().stream()
         .map(output -> graph.unifyPath(output.getPath()))
         .toList();
-  }
-
-  private List<String> tracePath(String path) throws IOException {
-    return PathResolver.tracePath(submitted, graph.getBuildDirectory().resolve(path));
   }
 }

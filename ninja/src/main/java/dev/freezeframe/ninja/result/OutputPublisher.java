@@ -1,11 +1,13 @@
 package dev.freezeframe.ninja.result;
 
+import static dev.freezeframe.action.SourceReplacements.hasSameContent;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.ninja.state.FileDigests;
+import dev.freezeframe.ninja.state.PatchRecords;
 import dev.freezeframe.ninja.state.PublishedVersions;
 import dev.freezeframe.ninja.state.RestrictedOutputs;
 import dev.freezeframe.protocol.BuildWorkspace;
@@ -53,6 +55,7 @@ public final class OutputPublisher {
   private final Set<String> changedOverrides = new TreeSet<>();
   private final Map<String, SourceGuard.Objection> objections = new HashMap<>();
   private final Set<String> editedPaths = new TreeSet<>();
+  private Optional<PatchGuard> patchGuard = Optional.empty();
   private boolean trustsFileDigests;
 
   /**
@@ -94,19 +97,21 @@ public final class OutputPublisher {
       throws IOException {
     Set<String> overriddenPaths =
         sourceOverrides.stream().map(this::resolvePath).collect(Collectors.toSet());
-    LocalChanges changes = collectChanges(results, overriddenPaths);
-    for (LocalChange change : changes.listChanges()) {
-      String path = change.entry().getPath();
-      FileEntry earlier =
-          published.listEarlierVersions(path).stream()
-              .findFirst()
-              .orElse(LocalChange.createDeletion(path));
-      guard
-          .findObjection(submitted.getVersion(path), change.entry(), earlier)
-          .ifPresent(objection -> objections.put(path, objection));
-      if (guard.keepsEdit(submitted.getVersion(path), earlier)) {
-        editedPaths.add(path);
-      }
+    PatchGuard patches =
+        new PatchGuard(
+            guard,
+            new PatchRecords(stateDirectory),
+            published,
+            submitted,
+            results,
+            overriddenPaths);
+    patchGuard = Optional.of(patches);
+    LocalChanges changes;
+    if (isRunDiscarded()) {
+      changes = collectReversions(patches);
+    } else {
+      changes = collectChanges(results, overriddenPaths);
+      collectObjections(changes, guard, patches);
     }
     // Only attempts that have been superseded since an earlier publication have changed these.
     for (String path : published.listRunPaths()) {
@@ -121,6 +126,61 @@ public final class OutputPublisher {
     try (var _ = new RestrictedOutputs(stateDirectory)) {
       acceptChanges(changes);
     }
+  }
+
+  /**
+   * Returns whether no result of the run is written, because an edge has run on its own earlier
+   * patch. The changes then restore what {@link #getRevertedEdges} have found.
+   */
+  public boolean isRunDiscarded() {
+    return !getRevertedEdges().isEmpty();
+  }
+
+  public Set<String> getRevertedEdges() {
+    return patchGuard.orElseThrow().getRevertedEdges();
+  }
+
+  public String describeDiscardedRun() {
+    return "edges that ninja would not have run have found their own earlier patches, so the original files were restored: "
+        + formatPaths(patchGuard.orElseThrow().getRepeatedPaths());
+  }
+
+  private LocalChanges collectReversions(PatchGuard patches) throws IOException {
+    LocalChanges changes = new LocalChanges();
+    for (LocalChange reversion : patches.listReversions()) {
+      changes.addChange(reversion);
+      String path = reversion.entry().getPath();
+      if (!hasSameContent(submitted.getVersion(path), getEarlierVersion(path))) {
+        editedPaths.add(path);
+      }
+    }
+    return changes;
+  }
+
+  private void collectObjections(LocalChanges changes, SourceGuard guard, PatchGuard patches)
+      throws IOException {
+    for (LocalChange change : changes.listChanges()) {
+      String path = change.entry().getPath();
+      FileEntry earlier = getEarlierVersion(path);
+      Optional<SourceGuard.Objection> found =
+          guard.findObjection(submitted.getVersion(path), change.entry(), earlier);
+      if (found.equals(Optional.of(SourceGuard.Objection.REPEATED_PATCH))
+          && patches.isUnpatched(path)) {
+        found = Optional.empty();
+      }
+      found
+          .or(() -> patches.findObjection(path))
+          .ifPresent(objection -> objections.put(path, objection));
+      if (guard.keepsEdit(submitted.getVersion(path), earlier)) {
+        editedPaths.add(path);
+      }
+    }
+  }
+
+  private FileEntry getEarlierVersion(String path) {
+    return published.listEarlierVersions(path).stream()
+        .findFirst()
+        .orElse(LocalChange.createDeletion(path));
   }
 
   private void acceptChanges(LocalChanges changes) throws IOException {
@@ -146,6 +206,11 @@ public final class OutputPublisher {
     List<LocalChange> writes = OutputTimes.clampTimes(stageSubmittedFiles());
     try (RestrictedOutputs restricted = new RestrictedOutputs(stateDirectory)) {
       restricted.recordChanges(writes.stream().map(LocalChange::entry).toList());
+      patchGuard
+          .orElseThrow()
+          .saveRecords(
+              path -> acceptedChanges.findChange(path).isPresent(),
+              stateDirectory.resolve("staging", "patched"));
       saveVersions();
       writeAccessibleFiles(writes, restricted);
     }
@@ -210,6 +275,10 @@ public final class OutputPublisher {
         messages,
         repatchedPaths,
         "edges that ninja would not have run have patched sources a second time, and the local versions were kept: %s. The next build first runs the edges that create them. If those keep existing files, delete these");
+    addMessage(
+        messages,
+        listConflicts(SourceGuard.Objection.PATCHED_EDIT),
+        "edges that ninja would not have run have changed files that may already contain their patches, and the local versions were kept: %s. Restore the unpatched files, or delete the declared outputs of these edges to run them on the local versions");
     if (!messages.isEmpty()) {
       throw new IOException(String.join("; ", messages));
     }

@@ -292,11 +292,17 @@ public final class ResultRecorder {
     EdgeRecord.Builder record =
         history.findRecord(edge.getName()).orElse(EdgeRecord.getDefaultInstance()).toBuilder()
             .clearExecutionReason()
-            .setFailed(result.getFailed())
             .clearSubstitutes()
             .setOutputsHash(hashObservations(selection.outputs()));
-    if (!result.getFailed()) {
+    if (result.getFailed() && hasMissingOutput(edge)) {
+      DeclaredChanges.markFailed(record, graph, edge, files.getSubmittedView());
+    } else if (result.getFailed()) {
+      // If an output is missing later, the user has deleted it.
+      record.clearFailed().clearOutputTimeNs();
+    } else {
       record
+          .clearFailed()
+          .clearOutputTimeNs()
           .setRecipeHash(result.getEdge().getRecipeHash())
           .setCommandHash(RecipeHashes.computeCommandHash(edge))
           .setElapsedMs(result.getElapsedMs())
@@ -522,8 +528,7 @@ public final class ResultRecorder {
       BuildEdge edge, EdgeRecord.Builder record, Selection selection) throws IOException {
     record.clearMissingOutputs();
     for (String output : edge.outputs()) {
-      if (observeDeclaredPath(output).stream()
-          .anyMatch(observation -> observation.getType() == Observation.Type.ABSENT)) {
+      if (isMissing(output)) {
         record.addMissingOutputs(output).setExecutionReason("its output " + output + " is missing");
       }
     }
@@ -537,6 +542,20 @@ public final class ResultRecorder {
         .addAllSubstitutes(selection.substitutes().values())
         .setOutputObservationCount(selection.outputs().size());
     return new BuildHistory.NewRecord(record.build(), observations);
+  }
+
+  private boolean hasMissingOutput(BuildEdge edge) throws IOException {
+    for (String output : edge.outputs()) {
+      if (isMissing(output)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isMissing(String declaredPath) throws IOException {
+    return observeDeclaredPath(declaredPath).stream()
+        .anyMatch(observation -> observation.getType() == Observation.Type.ABSENT);
   }
 
   private static ByteString hashObservations(Set<Observation> observations) {

@@ -47,7 +47,9 @@ public final class SourceGuard {
     /** The file is edited, and the run has a new version without the edit, or every run would. */
     DISCARDED_EDIT,
     /** An edge has changed its own earlier patch of a file, which no ancestor had replaced. */
-    REPEATED_PATCH
+    REPEATED_PATCH,
+    /** An edge has patched an edit of its own patch, and its other outputs may derive from that. */
+    PATCHED_EDIT
   }
 
   /** Linux advances the clock of modification times at least this often. */
@@ -70,6 +72,7 @@ public final class SourceGuard {
   private record WriterPaths(Set<String> created, Set<String> patched, Set<String> observed) {}
 
   private final BuildGraph graph;
+  private final DyndepFiles dyndepFiles;
   private final BuildHistory history;
   private final FileView submitted;
   private final List<StagedResult> results;
@@ -88,6 +91,7 @@ public final class SourceGuard {
       List<StagedResult> results)
       throws IOException {
     this.graph = graph;
+    this.dyndepFiles = dyndepFiles;
     this.history = history;
     this.submitted = submitted;
     this.results = results;
@@ -120,6 +124,28 @@ public final class SourceGuard {
         }
       }
     }
+  }
+
+  BuildGraph getGraph() {
+    return graph;
+  }
+
+  DyndepFiles getDyndepFiles() {
+    return dyndepFiles;
+  }
+
+  BuildHistory getHistory() {
+    return history;
+  }
+
+  /**
+   * Returns whether an output of {@code edge} is missing, or its command or an input has changed.
+   */
+  boolean wouldNinjaRun(String edge) throws IOException {
+    if (changedEdges == null) {
+      changedEdges = declaredChanges.findChangedEdges(results);
+    }
+    return changedEdges.contains(edge);
   }
 
   /**
@@ -225,10 +251,11 @@ public final class SourceGuard {
    * Another build has written such a version of an output, such as {@code make} in its directory.
    */
   private static boolean isCompiledFile(FileEntry original) {
-    if (!original.hasFile()) {
-      return false;
-    }
-    try (InputStream input = Files.newInputStream(Path.of(original.getPath()))) {
+    return original.hasFile() && isCompiledFile(Path.of(original.getPath()));
+  }
+
+  static boolean isCompiledFile(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
       return COMPILED_FILE_PREFIXES.contains(
           new String(input.readNBytes(Integer.BYTES), ISO_8859_1));
     } catch (IOException _) {
@@ -258,11 +285,8 @@ public final class SourceGuard {
   }
 
   private boolean wouldNinjaRunAny(List<Write> writes) throws IOException {
-    if (changedEdges == null) {
-      changedEdges = declaredChanges.findChangedEdges(results);
-    }
     for (Write write : writes) {
-      if (changedEdges.contains(write.getWriter())
+      if (wouldNinjaRun(write.getWriter())
           || TouchedInputs.isTouchedAfter(
               graph,
               graph.findProducer(write.getWriter()).orElseThrow(),

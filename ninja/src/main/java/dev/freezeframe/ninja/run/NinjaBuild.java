@@ -73,6 +73,8 @@ public final class NinjaBuild {
   /** The run is that of an interrupted command, and may have read host files that differ now. */
   private boolean hasUnconfirmedRun;
 
+  private boolean hasDiscardedRun;
+
   NinjaBuild(
       StateDirectory stateDirectory,
       BuildGraph graph,
@@ -254,6 +256,11 @@ public final class NinjaBuild {
     return hasUnconfirmedRun;
   }
 
+  /** Returns whether earlier patches were reverted instead of writing the collected outputs. */
+  boolean hasDiscardedRun() {
+    return hasDiscardedRun;
+  }
+
   /**
    * Writes the outputs of the interrupted command's run, which has finished, unless one would
    * replace a later local change. The build must be opened again afterwards.
@@ -278,6 +285,10 @@ public final class NinjaBuild {
     TreeView submittedFiles = earlier.createSubmittedView();
     OutputPublisher publisher = earlier.createPublisher(client, run, downloader, submittedFiles);
     if (!publisher.hasConflicts()) {
+      if (publisher.isRunDiscarded()) {
+        earlier.discardRun(run, publisher, submittedFiles);
+        return;
+      }
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
       earlier.publishResults(publisher, downloader, submittedFiles, () -> {});
     }
@@ -301,11 +312,18 @@ public final class NinjaBuild {
           "run %s was not built from the files of the last submission in %s, so its outputs were not written"
               .formatted(run, graph.getBuildDirectory()));
     }
-    publishResults(
-        createPublisher(client, run, downloader, submittedFiles),
-        downloader,
-        submittedFiles,
-        hostDigests::awaitPrefetches);
+    OutputPublisher publisher = createPublisher(client, run, downloader, submittedFiles);
+    if (publisher.isRunDiscarded()) {
+      hostDigests.awaitPrefetches();
+      discardRun(run, publisher, submittedFiles);
+      if (planner.isEmpty()) {
+        throw new IOException(
+            "the outputs of run %s were not written. Repeat the build's own command"
+                .formatted(run));
+      }
+      return status;
+    }
+    publishResults(publisher, downloader, submittedFiles, hostDigests::awaitPrefetches);
     checkManifestCurrent(status);
     if (status.state() == RunState.SUCCEEDED) {
       checkDyndepFiles(run, downloader.listResults());
@@ -433,6 +451,27 @@ public final class NinjaBuild {
     Map<String, Path> stagedFiles = new HashMap<>();
     results.forEach(staged -> stagedFiles.putAll(staged.findOutputFiles(paths)));
     return new DyndepFiles(graph, stagedFiles);
+  }
+
+  /** The reverted edges are outdated before their files change, in case this process is killed. */
+  private void discardRun(String run, OutputPublisher publisher, TreeView submittedFiles)
+      throws IOException {
+    ConflictRecords.invalidateRevertedEdges(
+        graph,
+        history,
+        new BuildView(submittedFiles, new LocalFileView(digests)),
+        publisher.getRevertedEdges());
+    saveState();
+    publisher.writeChanges();
+    submission =
+        submission.toBuilder()
+            .clearPending()
+            .setPublicationTimeNs(FileMetadata.getCurrentTimeNanos())
+            .build();
+    saveState();
+    publisher.checkConflicts();
+    hasDiscardedRun = true;
+    printLine.accept("In run " + run + ", " + publisher.describeDiscardedRun());
   }
 
   private void publishResults(

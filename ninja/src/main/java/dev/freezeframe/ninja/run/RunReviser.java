@@ -16,8 +16,12 @@ import java.util.function.Consumer;
  * thread-safe.
  */
 public final class RunReviser {
-  /** How a run has ended, and its last plan. */
-  public record Outcome(RunStatus status, PlannedRun plan) {}
+  /**
+   * How a run has ended, and its last plan.
+   *
+   * @param isDiscarded as in {@link NinjaBuild#hasDiscardedRun}
+   */
+  public record Outcome(RunStatus status, PlannedRun plan, boolean isDiscarded) {}
 
   /** Abandons the downloads of the old plan. */
   private static final class OutdatedPlanException extends RuntimeException {
@@ -72,7 +76,7 @@ public final class RunReviser {
                   return last;
                 });
 
-        return new Outcome(status, plan);
+        return new Outcome(status, plan, build.hasDiscardedRun());
       } catch (OutdatedPlanException _) {
         revisePlanWithRescans(client, client.getStatus(run));
       }

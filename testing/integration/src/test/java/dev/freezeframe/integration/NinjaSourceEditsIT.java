@@ -2,8 +2,8 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.EdgeRecord;
 import java.io.IOException;
@@ -131,11 +131,10 @@ class NinjaSourceEditsIT {
     Path source = buildPatchedSource();
     project.writeFile("prefix", "other");
 
-    expectConflict(source);
-
-    assertThat(source).hasContent("patched-1");
     project.buildTargets();
+
     assertThat(source).hasContent("other-1");
+    assertThat(project.buildTargets()).isEmpty();
   }
 
   @Test
@@ -432,7 +431,6 @@ class NinjaSourceEditsIT {
   }
 
   @Test
-  @KnownIssue("unobservable-patch-repeated")
   void unobservablePatchIsAppliedOnce() throws IOException {
     project.writeManifest(
         """
@@ -444,13 +442,12 @@ class NinjaSourceEditsIT {
             .formatted(UNOBSERVABLE_COMMAND));
     project.buildTargets();
 
-    var _ = project.runNinja();
+    project.buildTargets();
 
     assertThat(project.resolveOutput("source")).hasContent("patched-a");
   }
 
   @Test
-  @KnownIssue("vendored-patch-repeated-after-undeclared-change")
   void changedUndeclaredInputDoesNotPatchAVendoredSourceTwice() throws IOException {
     Path source = project.writeFile("source", "a");
     project.writeFile("undeclared", "1");
@@ -459,9 +456,108 @@ class NinjaSourceEditsIT {
     project.buildTargets();
     project.writeFile("undeclared", "2");
 
-    var _ = project.runNinja();
+    project.buildTargets();
 
     assertThat(source).hasContent("patched-a");
+    assertThat(project.resolveOutput("patched")).hasContent("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "! grep -q -- - ../source && PATCH",
+        "cmp -s ../prefix marker || (PATCH && cp ../prefix marker)",
+        "cat ../prefix; PATCH; cp ../source ../copy"
+      })
+  void patchesOfAVendoredSourceEqualACleanBuild(String command) throws IOException {
+    Path source = project.writeFile("source", "a");
+    project.writeManifest(
+        """
+        build first: sh
+          c = cat ../prefix; (%s) && touch first
+        build second: sh || first
+          c = sed -i s/$$/+second/ ../source && touch second
+        build product: sh second
+          c = cp ../source product
+        """
+            .formatted(command.replace("PATCH", "sed -i s/^/$$(cat ../prefix)-/ ../source")));
+
+    for (String prefix : List.of("1", "2", "3")) {
+      project.writeFile("prefix", prefix);
+      project.buildTargets();
+
+      assertThat(source).hasContent(prefix + "-a+second");
+      assertThat(project.resolveOutput("product")).hasContent(prefix + "-a+second");
+    }
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void editOfAVendoredPatchIsNeitherRevertedNorPatched() throws IOException {
+    Path source = project.writeFile("source", "a");
+    project.writeManifest(
+        "build copy: sh\n  c = sed -i s/^/patched-/ ../source && cp ../source copy\n");
+    project.buildTargets();
+    Files.writeString(source, "patched-a edited");
+
+    project.runNinja("--rebuild").expectExitCode(1);
+    expectConflict(source);
+
+    assertThat(source).hasContent("patched-a edited");
+    Files.writeString(source, "a edited");
+    Files.delete(project.resolveOutput("copy"));
+    project.buildTargets();
+    assertThat(project.resolveOutput("copy")).hasContent("patched-a edited");
+  }
+
+  @Test
+  void attachRevertsARepeatedPatchAndWritesNoOutputOfTheRun() throws IOException {
+    Path source = buildPatchedSource();
+    project.writeFile("prefix", "other");
+    TestRun run = project.submitPaused();
+    run.resumeThroughApi();
+
+    for (int attachCount = 0; attachCount < 2; attachCount++) {
+      project.runNinja("--attach", run.id()).expectExitCode(1);
+      assertThat(source).hasContent("1");
+    }
+
+    project.buildTargets();
+    assertThat(source).hasContent("other-1");
+  }
+
+  @Test
+  void counterAdvancesOnlyIfNinjaWouldRunItsEdge() throws IOException {
+    Path counter = project.writeFile("counter", "0");
+    project.writeFile("input", "1");
+    project.writeManifest(
+        "build stamp: sh ../input\n  c = n=$$(cat ../counter); expr $$n + 1 > ../counter; touch stamp\n");
+    project.buildTargets();
+    project.writeFile("input", "2");
+    project.buildTargets();
+    assertThat(counter).hasContent("2");
+
+    project.buildTargets("--rebuild");
+
+    assertThat(counter).hasContent("2");
+  }
+
+  @Test
+  void outputThatAFailedUnobservableEdgeHasDeletedDoesNotCostAnEdit() throws IOException {
+    project.writeFile("template", "original");
+    project.writeManifest(
+        """
+        build stamp: sh ../template
+          c = %s; rm -f stamp; test -z "$$FAIL" && cp ../template ../source && touch stamp
+        """
+            .formatted(UNOBSERVABLE_COMMAND));
+    project.buildTargets();
+    Path source = project.writeFile("source", "edited");
+    project.runNinja("--env", "FAIL=1").expectExitCode(1);
+
+    var _ = project.runNinja();
+
+    assertThat(source).hasContent("edited");
   }
 
   private Path buildPatchedSource() throws IOException {
