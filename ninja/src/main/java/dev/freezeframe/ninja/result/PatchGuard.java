@@ -48,6 +48,7 @@ final class PatchGuard {
   private final Map<String, Map<String, FileChange>> recordedChanges = new HashMap<>();
 
   private final Set<String> revertedEdges = new TreeSet<>();
+  private final Map<String, Boolean> unpatchedByPath = new HashMap<>();
   private final Set<String> repeatedPaths = new TreeSet<>();
   private final Map<String, SourceGuard.Objection> objections = new HashMap<>();
 
@@ -99,14 +100,9 @@ final class PatchGuard {
     return Optional.ofNullable(objections.get(path));
   }
 
-  /** Returns whether the submitted version of {@code path} is known to precede a recorded patch. */
-  boolean isUnpatched(String path) throws IOException {
-    FileEntry version = submitted.getVersion(path);
-    return recordedChanges.getOrDefault(path, Map.of()).entrySet().stream()
-        .anyMatch(
-            entry ->
-                records.getRecord(entry.getKey()).getIsReverted()
-                    || hasSameContent(entry.getValue().getOriginal(), version));
+  /** Returns whether all patches of {@code path} are known to be applied for the first time. */
+  boolean isUnpatched(String path) {
+    return unpatchedByPath.getOrDefault(path, false);
   }
 
   /** Returns the versions that the reverted edges have found. It omits the edited paths. */
@@ -117,14 +113,9 @@ final class PatchGuard {
       if (entry.getValue().keySet().stream().noneMatch(revertedEdges::contains)) {
         continue;
       }
-      FileEntry original = null;
-      for (Map.Entry<String, FileChange> step : traceChanges(entry.getKey()).entrySet()) {
-        if (!revertedEdges.contains(step.getKey())) {
-          break;
-        }
-        original = step.getValue().getOriginal();
-      }
-      if (original != null) {
+      List<FileChange> steps = List.copyOf(listRevertedChanges(entry.getKey()).values());
+      if (!steps.isEmpty()) {
+        FileEntry original = steps.getLast().getOriginal();
         reversions.add(
             new LocalChange(
                 original,
@@ -137,47 +128,54 @@ final class PatchGuard {
     return reversions;
   }
 
-  /**
-   * Call it before the files of the run are written. An edge keeps its record unless all of its new
-   * patches are of paths that pass {@code isWritten}.
-   */
+  /** Call it before the paths that pass {@code isWritten} are written. */
   void saveRecords(Predicate<String> isWritten, Path downloadDirectory) throws IOException {
     Map<String, PatchRecord> newRecords = new HashMap<>(records.getRecords());
     newRecords.keySet().removeIf(edge -> !graph.isGenerated(edge));
     for (String edge : revertedEdges) {
-      newRecords.put(edge, records.getRecord(edge).toBuilder().setIsReverted(true).build());
+      PatchRecord.Builder record = records.getRecord(edge).toBuilder();
+      for (FileChange.Builder change : record.getChangesBuilderList()) {
+        String path = change.getResult().getPath();
+        if (isWritten.test(path) && listRevertedChanges(path).containsKey(edge)) {
+          change.setIsReverted(true);
+        }
+      }
+      newRecords.put(edge, record.build());
     }
     for (Execution execution : revertedEdges.isEmpty() ? executions : List.<Execution>of()) {
       PatchRecord record = execution.record();
-      Set<String> patchedPaths = listPatchedPaths(record);
-      if (!patchedPaths.isEmpty() && patchedPaths.stream().allMatch(isWritten)) {
-        saveOriginals(record, downloadDirectory);
+      List<FileChange> written =
+          record.getChangesList().stream()
+              .filter(change -> isWritten.test(change.getResult().getPath()))
+              .toList();
+      List<FileChange> earlier = records.getRecord(execution.getEdge()).getChangesList();
+      PatchRecord.Builder merged = record.toBuilder().clearChanges();
+      if (written.stream().anyMatch(FileChange::getIsPatch)) {
+        saveOriginals(written, downloadDirectory);
+        Set<String> keptPaths = listPatchedPaths(record);
+        keptPaths.removeIf(isWritten);
+        merged.addAllChanges(written);
+        earlier.stream()
+            .filter(change -> keptPaths.contains(change.getResult().getPath()))
+            .forEach(merged::addChanges);
       } else {
-        PatchRecord earlier = records.getRecord(execution.getEdge());
-        record =
-            record.toBuilder()
-                .clearChanges()
-                .addAllChanges(updateResults(earlier, record, isWritten))
-                .setIsReverted(earlier.getIsReverted())
-                .build();
+        merged.addAllChanges(updateResults(earlier, written));
       }
-      newRecords.put(execution.getEdge(), record);
+      newRecords.put(execution.getEdge(), merged.build());
     }
     newRecords.values().removeIf(PatchRecord.getDefaultInstance()::equals);
     records.saveRecords(newRecords);
   }
 
   /** A reversion also covers what later executions without a patch have written over a stamp. */
-  private static List<FileChange> updateResults(
-      PatchRecord earlier, PatchRecord later, Predicate<String> isWritten) {
+  private static List<FileChange> updateResults(List<FileChange> earlier, List<FileChange> later) {
     Map<String, FileChange> changes = new LinkedHashMap<>();
-    earlier.getChangesList().forEach(change -> changes.put(change.getResult().getPath(), change));
-    for (FileChange change : later.getChangesList()) {
+    earlier.forEach(change -> changes.put(change.getResult().getPath(), change));
+    for (FileChange change : later) {
       String path = change.getResult().getPath();
       FileChange first = changes.get(path);
       if (first != null
           && !first.getIsPatch()
-          && isWritten.test(path)
           && (change.getOriginal().getDeleted()
               || hasSameContent(first.getResult(), change.getOriginal()))) {
         changes.put(path, first.toBuilder().setResult(change.getResult()).build());
@@ -186,9 +184,9 @@ final class PatchGuard {
     return List.copyOf(changes.values());
   }
 
-  private void saveOriginals(PatchRecord record, Path downloadDirectory) throws IOException {
+  private void saveOriginals(List<FileChange> changes, Path downloadDirectory) throws IOException {
     List<FileEntry> submittedFiles = new ArrayList<>();
-    for (FileChange change : record.getChangesList()) {
+    for (FileChange change : changes) {
       FileEntry original = change.getOriginal();
       if (records.hasContent(original)) {
         continue;
@@ -225,9 +223,10 @@ final class PatchGuard {
     Set<String> uneditedPaths = new TreeSet<>();
     Set<String> editedPaths = new TreeSet<>();
     for (String path : paths) {
-      FileChange recorded = recordedChanges.getOrDefault(path, Map.of()).get(edge);
       FileEntry found = foundVersions.getOrDefault(path, submitted.getVersion(path));
-      if (recorded != null && hasSameContent(recorded.getOriginal(), found)) {
+      boolean isUnpatched = precedesPatch(edge, found);
+      unpatchedByPath.merge(path, isUnpatched, Boolean::logicalAnd);
+      if (isUnpatched) {
         continue;
       }
       if (traceChanges(path).containsKey(edge)) {
@@ -275,13 +274,45 @@ final class PatchGuard {
     }
   }
 
-  /**
-   * Returns the recorded changes that have led to the submitted version of {@code path} and can be
-   * reverted, by edge name and the latest first.
-   */
-  private Map<String, FileChange> traceChanges(String path) throws IOException {
-    Map<String, FileChange> steps = new LinkedHashMap<>();
+  /** Returns whether {@code found} is known to lack the recorded patch of {@code edge}. */
+  private boolean precedesPatch(String edge, FileEntry found) throws IOException {
+    String path = found.getPath();
+    FileChange recorded = recordedChanges.getOrDefault(path, Map.of()).get(edge);
+    if (recorded == null) {
+      return false;
+    }
+    if (hasSameContent(recorded.getOriginal(), found)) {
+      return true;
+    }
+    if (traceChanges(path).containsKey(edge)) {
+      return false;
+    }
     FileEntry version = submitted.getVersion(path);
+    return recorded.getIsReverted()
+        || traceChanges(recorded.getResult()).values().stream()
+            .anyMatch(change -> hasSameContent(change.getOriginal(), version));
+  }
+
+  private Map<String, FileChange> listRevertedChanges(String path) throws IOException {
+    Map<String, FileChange> steps = new LinkedHashMap<>();
+    traceChanges(path).entrySet().stream()
+        .takeWhile(step -> revertedEdges.contains(step.getKey()))
+        .forEachOrdered(step -> steps.put(step.getKey(), step.getValue()));
+    return steps;
+  }
+
+  private Map<String, FileChange> traceChanges(String path) throws IOException {
+    return traceChanges(submitted.getVersion(path));
+  }
+
+  /**
+   * Returns the recorded changes that have led to {@code latest} and can be reverted, by edge name
+   * and the latest first.
+   */
+  private Map<String, FileChange> traceChanges(FileEntry latest) throws IOException {
+    String path = latest.getPath();
+    Map<String, FileChange> steps = new LinkedHashMap<>();
+    FileEntry version = latest;
     for (int stepCount = -1; stepCount < steps.size(); ) {
       stepCount = steps.size();
       for (Map.Entry<String, FileChange> entry :
@@ -302,8 +333,7 @@ final class PatchGuard {
   /** Returns whether the submitted version of {@code path} may derive from a patch by the edge. */
   private boolean mayContainPatch(String edge, String path) throws IOException {
     // A formatter follows the edits of the files that it declares.
-    if (isUnpatched(path)
-        || graph.findProducer(edge).orElseThrow().inputs().stream()
+    if (graph.findProducer(edge).orElseThrow().inputs().stream()
             .anyMatch(
                 input ->
                     graph.getBuildDirectory().resolve(input).normalize().equals(Path.of(path)))) {
