@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param sha256 of a file's content, a directory's listing or a symbolic link's target
  * @param size the number of bytes that {@code sha256} covers
+ * @param executable whether it is a regular file with the executable bit
  * @param machines the machines that hold a durable copy
  */
 public record ArtifactInfo(
@@ -16,6 +17,7 @@ public record ArtifactInfo(
     Type type,
     String sha256,
     long size,
+    boolean executable,
     List<String> machines) {
   /** The file type of an artifact. */
   public enum Type {

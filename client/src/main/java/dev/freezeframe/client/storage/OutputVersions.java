@@ -16,7 +16,7 @@ import java.util.Optional;
 /**
  * The versions of a run's current outputs.
  *
- * @param digestsByPath the {@link ArtifactInfo#sha256} by the path below an output directory
+ * @param digestsByPath the {@link #formatVersion} of each path below an output directory
  */
 record OutputVersions(Map<String, String> digestsByPath) {
   static final OutputVersions UNKNOWN = new OutputVersions(Map.of());
@@ -27,7 +27,10 @@ record OutputVersions(Map<String, String> digestsByPath) {
       digests.put(
           (artifact.path().startsWith("/") ? DownloadRequest.ABSOLUTE_PATH_DIRECTORY : "")
               + artifact.path(),
-          artifact.sha256());
+          formatVersion(
+              artifact.sha256(),
+              artifact.executable(),
+              artifact.type() == ArtifactInfo.Type.SYMLINK));
     }
     return new OutputVersions(digests);
   }
@@ -39,9 +42,16 @@ record OutputVersions(Map<String, String> digestsByPath) {
           output.hasSymlinkTarget()
               ? Digests.computeDigest(ByteString.copyFromUtf8(output.getSymlinkTarget()))
               : output.hasFile() ? output.getFile() : output.getDirectory();
-      digests.put(output.getPath(), Digests.toHex(digest));
+      digests.put(
+          output.getPath(),
+          formatVersion(Digests.toHex(digest), output.getExecutable(), output.hasSymlinkTarget()));
     }
     return new OutputVersions(digests);
+  }
+
+  /** {@code sha256} is that of {@link ArtifactInfo}, which covers only the content. */
+  private static String formatVersion(String sha256, boolean isExecutable, boolean isLink) {
+    return sha256 + (isLink ? " link" : isExecutable ? " executable" : "");
   }
 
   /** Returns the version of the innermost output that is or contains {@code path}. */

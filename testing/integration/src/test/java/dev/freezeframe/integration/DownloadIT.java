@@ -92,6 +92,23 @@ class DownloadIT {
   }
 
   @Test
+  void downloadOfSelectedPathsNamesAnOutputWithAnotherExecutableBit() {
+    workflow
+        .addTask("task", "touch a b c; chmod +x c; test $FREEZEFRAME_ATTEMPT = 1 || chmod +x b")
+        .outputs("a", "b", "c");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+    Path directory = cluster.createDirectory("output");
+    run.runJson("download", "--output-directory", directory);
+    run.restartThroughApi("task");
+    run.waitUntilSucceeded();
+
+    var result = run.runJson("download", "a", "--output-directory", directory);
+
+    assertThat(result.path("superseded_paths").toString()).isEqualTo("[\"b\"]");
+  }
+
+  @Test
   void downloadOfSelectedPathsNamesSupersededOutputsOfItsRun() {
     workflow
         .addTask(

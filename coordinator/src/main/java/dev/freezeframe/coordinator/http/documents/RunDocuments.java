@@ -110,6 +110,7 @@ public final class RunDocuments {
         type,
         Digests.toHex(digest),
         digest.getSizeBytes(),
+        entry.getExecutable(),
         machines);
   }
 
