@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -132,6 +133,15 @@ final class WorkflowRestartFiles implements RestartFiles {
     // The versions that the run has of files in a directory take precedence over uploaded ones.
     List<SavedEntry> sources = new ArrayList<>(List.of(source));
     listSourcesBelow(path).forEach(sources::add);
+    if (findSource(path).isEmpty()) {
+      // A directory of the run replaces the uploaded one, which may have further files.
+      TreeView uploaded = new TreeView(List.of(source.entry()), bundles.openBundle(upload));
+      NavigableMap<String, SavedEntry> newFiles = new TreeMap<>();
+      for (SavedEntry inner : listSourcesBelow(path).toList()) {
+        collectNewFiles(inner, uploaded, upload, newFiles);
+      }
+      sources.addAll(newFiles.values());
+    }
     Set<String> ownPaths =
         run.graph().getTask(task).getSourcesList().stream()
             .map(FileEntry::getPath)
@@ -148,6 +158,25 @@ final class WorkflowRestartFiles implements RestartFiles {
       }
     }
     return added.build();
+  }
+
+  /** Adds the entries that {@code uploaded} has below {@code source}, and that the run lacks. */
+  private void collectNewFiles(
+      SavedEntry source, TreeView uploaded, SavedBundle upload, Map<String, SavedEntry> newFiles)
+      throws IOException {
+    if (!source.entry().hasDirectory()
+        || uploaded.findEntry(source.path()).filter(FileEntry::hasDirectory).isEmpty()) {
+      return;
+    }
+    for (FileEntry child : uploaded.listEntries(source.path())) {
+      String path = source.path() + "/" + child.getPath();
+      Optional<SavedEntry> known = findSource(path);
+      if (known.isPresent()) {
+        collectNewFiles(known.get(), uploaded, upload, newFiles);
+      } else {
+        newFiles.put(path, SavedEntry.of(uploaded.findEntry(path).orElseThrow(), upload));
+      }
+    }
   }
 
   /** Refuses, as a submission does, a directory with a local copy of an unlisted output. */

@@ -41,6 +41,25 @@ class RestartInputsIT {
   }
 
   @Test
+  void directoryHasTheNewFilesBelowADirectoryOfTheRun() {
+    workflow.writeSource("include/sub/inner/a.h", "a ");
+    workflow.addTask("other", "ls include/sub > names").inputs("include/sub").outputs("names");
+    workflow
+        .addTask("package", "cat include/sub/inner/* include/sub/new/* > headers")
+        .outputs("headers");
+    TestRun run = submitAndFail();
+    workflow.writeSource("include/sub/inner/a.h", "local edit ");
+    workflow.writeSource("include/sub/inner/b.h", "b ");
+    workflow.writeSource("include/sub/new/c.h", "c");
+
+    restartTask(run, "package", "--input", "include").expectSuccess();
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("headers")).isEqualTo("a b c");
+    assertThat(run.readArtifact("names")).isEqualTo("inner\n");
+  }
+
+  @Test
   void uploadsNewFilesLinksAndEmptyDirectories() throws IOException {
     workflow.writeSource("include/old.h", "old ");
     workflow
