@@ -334,9 +334,8 @@ final class PatchGuard {
   private boolean mayContainPatch(String edge, String path) throws IOException {
     // A formatter follows the edits of the files that it declares.
     if (graph.findProducer(edge).orElseThrow().inputs().stream()
-            .anyMatch(
-                input ->
-                    graph.getBuildDirectory().resolve(input).normalize().equals(Path.of(path)))) {
+        .anyMatch(
+            input -> graph.getBuildDirectory().resolve(input).normalize().equals(Path.of(path)))) {
       return false;
     }
     FileChange recorded = recordedChanges.getOrDefault(path, Map.of()).get(edge);

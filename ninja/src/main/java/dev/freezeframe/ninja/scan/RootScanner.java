@@ -37,6 +37,7 @@ import java.util.function.Function;
  */
 final class RootScanner {
   private static final int MAX_INLINE_DIRECTORY_BYTES = 32 << 10;
+  private static final String STATE_DIRECTORY_NAME = ".freezeframe-ninja";
   private static final int DEFAULT_UMASK = 0022;
   private static final int GROUP_WRITE_BIT = 0020;
 
@@ -49,6 +50,10 @@ final class RootScanner {
   private final FilePacker packer;
   private final RestrictedOutputs restricted;
   private final Map<Path, Long> hardLinkIds = new HashMap<>();
+
+  /** The unreadable outputs of other build directories, whose modes only their builds change. */
+  private final Set<Path> foreignOutputs = ConcurrentHashMap.newKeySet();
+
   private final Set<Digest> referencedBlobs = ConcurrentHashMap.newKeySet();
   private final Set<Digest> directoryBlobs = ConcurrentHashMap.newKeySet();
 
@@ -101,14 +106,21 @@ final class RootScanner {
   }
 
   private List<Node> listDirectory(Path directory) throws IOException {
-    List<Node> children = mapInParallel(LocalFiles.listChildren(directory), this::readNode);
+    List<Path> files = LocalFiles.listChildren(directory);
+    Path stateDirectory = directory.resolve(STATE_DIRECTORY_NAME);
+    if (files.contains(stateDirectory) && !excludedPaths.contains(stateDirectory)) {
+      foreignOutputs.addAll(RestrictedOutputs.listUnreadableOutputs(stateDirectory));
+    }
+    List<Node> children = mapInParallel(files, this::readNode);
     children.sort(Comparator.comparing(Node::name));
     return children;
   }
 
   private Optional<Node> readNode(Path file) {
     // Another build directory may be in use.
-    if (excludedPaths.contains(file) || file.endsWith(".freezeframe-ninja")) {
+    if (excludedPaths.contains(file)
+        || foreignOutputs.contains(file)
+        || file.endsWith(STATE_DIRECTORY_NAME)) {
       return Optional.empty();
     }
     try {

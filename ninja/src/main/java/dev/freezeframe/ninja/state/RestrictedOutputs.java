@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.FileEntry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -36,7 +37,7 @@ public final class RestrictedOutputs implements Closeable {
       return;
     }
     try {
-      for (FileEntry output : readRecord()) {
+      for (FileEntry output : readRecord(recordFile)) {
         grantAccess(output);
       }
     } catch (IOException e) {
@@ -47,6 +48,24 @@ public final class RestrictedOutputs implements Closeable {
 
   public static boolean hasRecord(Path stateDirectory) {
     return Files.exists(getRecordFile(stateDirectory));
+  }
+
+  /**
+   * Returns the recorded outputs in the build directory of {@code stateDirectory} that this user
+   * cannot read now.
+   */
+  public static List<Path> listUnreadableOutputs(Path stateDirectory) throws IOException {
+    Path recordFile = getRecordFile(stateDirectory);
+    if (!Files.isReadable(recordFile)) {
+      return List.of();
+    }
+    return readRecord(recordFile).stream()
+        .map(output -> Path.of(output.getPath()))
+        .filter(file -> file.startsWith(stateDirectory.resolveSibling("")))
+        .filter(
+            file ->
+                !Files.isReadable(file) || (Files.isDirectory(file) && !Files.isExecutable(file)))
+        .toList();
   }
 
   /** Returns the mode that the file of {@code status} has apart from this instance. */
@@ -96,10 +115,10 @@ public final class RestrictedOutputs implements Closeable {
     }
   }
 
-  private List<FileEntry> readRecord() throws IOException {
+  private static List<FileEntry> readRecord(Path recordFile) throws IOException {
     try {
       return Directory.parseFrom(Files.readAllBytes(recordFile)).getEntriesList();
-    } catch (InvalidProtocolBufferException _) {
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
       // The scan then names each file that it cannot read.
       return List.of();
     }

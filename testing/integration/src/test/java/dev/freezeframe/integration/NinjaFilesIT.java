@@ -90,6 +90,21 @@ class NinjaFilesIT {
   }
 
   @Test
+  void unreadableOutputDoesNotBlockAnotherBuildDirectory() throws IOException {
+    try (TestCluster unprivileged = startUnprivilegedCluster()) {
+      NinjaProject other = new NinjaProject(unprivileged);
+      other.runScript("mkdir .git");
+      checkUnreadableOutput(other);
+      other.runScript("mkdir debug && cp build/build.ninja debug && chown nobody debug");
+      Path buildDirectory = other.directory().resolve("debug");
+
+      unprivileged.runCommand("ninja", "-C", buildDirectory).expectSuccess();
+
+      assertThat(buildDirectory.resolve("second")).exists();
+    }
+  }
+
+  @Test
   void ordinaryUserCanChangeUnreadableOutputsInLaterTasksAndBuilds() throws IOException {
     try (TestCluster unprivileged = startUnprivilegedCluster()) {
       NinjaProject other = new NinjaProject(unprivileged);
