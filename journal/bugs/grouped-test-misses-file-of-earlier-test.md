@@ -1,14 +1,15 @@
-# A test that shares a task misses the file of an earlier test
+# A test that shares a task missed the file of an earlier test
 
-**Open.** Found by a model, by reading the fix of [current-ctest-passes-on-outdated-file](current-ctest-passes-on-outdated-file.md).
+**Found by** a model, by reading the fix of [current-ctest-passes-on-outdated-file](current-ctest-passes-on-outdated-file.md).
 
-**How it shows.** The tests are a fixture's setup, an independent writer, and a reader that requires the fixture and has no `DEPENDS`.
-The reader does not see the writer's file. Conversely, the writer sees the files of the whole task.
+**How it showed.** The tests are a fixture's setup, an independent writer, and a reader that requires the fixture and has no `DEPENDS`.
+The reader did not see the writer's file. Conversely, the writer saw the files of the whole task.
 
 **Cause.** A task has one position in the order: that of its first test, or for discovered tests one before or after all independent ones.
+Observations belong to a task, so no inferred order can tell whether the setup or the reader has read the path.
 
-**Why the order cannot fix it.** Observations belong to a task. If the setup had read the path instead, they would be equal, and `ctest` would
-give the opposite verdict. Moving every test between the first and the last of a group into its task would be exact, but would run most
-suites with a fixture in one task. That has not been implemented.
+**Fix.** Each task is a contiguous range in the order of a serial `ctest`: the tests between those of a group join it. Discovered tests come from one list instead of two.
 
-**Test.** `TestVerdictIT.testWithAFixtureSeesTheFileOfATestThatFollowsTheSetup`, expected to fail.
+**Cost.** The enclosed tests no longer run in parallel or fail separately. A suite with a setup at its start and a cleanup at its end runs in one task.
+
+**Tests.** `TestVerdictIT.testWithAFixtureSeesTheFileOfATestThatFollowsTheSetup` and `testsAroundAndBetweenThoseOfAFixtureKeepTheOrderOfCtest`.

@@ -18,8 +18,10 @@ import java.util.regex.Pattern;
  * @param pattern the regular expression that selects the tests
  */
 record CTestCommand(String text, String pattern) {
+  /** A launcher can precede CTest, and can be CTest itself. Group 2 has CTest's own arguments. */
   private static final Pattern TARGET_COMMAND =
-      Pattern.compile("cd .*? && ((\"[^\"]*/ctest\\d?\"|\\S*/ctest\\d?)( .*)?)");
+      Pattern.compile("cd .*? && ((?:.* )?(?:\"[^\"]*/ctest\\d?\"|\\S*/ctest\\d?)((?: .*)?))");
+
   private static final Pattern CONFIGURATION = Pattern.compile(" -C (\\S+)$");
 
   /**
@@ -40,23 +42,22 @@ record CTestCommand(String text, String pattern) {
         && visited.add(edge.get().index())) {
       edge = graph.findProducer(edge.get().inputs().getFirst());
     }
-    Optional<String> text =
+    Optional<Matcher> command =
         edge.filter(found -> !found.isPhony())
             .map(found -> TARGET_COMMAND.matcher(found.statement().getCommand()))
-            .filter(Matcher::matches)
-            .map(command -> command.group(1));
-    if (text.isEmpty() && graph.findProducer("test:all").isPresent()) {
+            .filter(Matcher::matches);
+    if (command.isEmpty() && graph.findProducer("test:all").isPresent()) {
       throw new InvalidWorkflowException(
           "--test needs a manifest with one default configuration, such as -f build-Debug.ninja");
     }
-    Matcher option = UNSUPPORTED_OPTION.matcher(text.orElse(""));
+    Matcher option = UNSUPPORTED_OPTION.matcher(command.map(found -> found.group(2)).orElse(""));
     if (option.find()) {
       throw new InvalidWorkflowException(
           "--test does not support "
               + option.group(1)
               + " in CMAKE_CTEST_ARGUMENTS; the target \"test\" runs all tests in one task");
     }
-    return new CTestCommand(text.orElse("ctest"), pattern);
+    return new CTestCommand(command.map(found -> found.group(1)).orElse("ctest"), pattern);
   }
 
   /** Returns the empty string unless the build has several configurations. */
@@ -74,9 +75,13 @@ record CTestCommand(String text, String pattern) {
     return formatSelection() + " --show-only=json-v1";
   }
 
+  String formatRun() {
+    return formatSelection() + " --output-on-failure --no-tests=error";
+  }
+
   /** {@code numbers} is a shell word with "0,0,0,N..." for positions in that listing, or a file. */
   String formatRunByNumbers(String numbers) {
-    return formatSelection() + " --output-on-failure --no-tests=error -I " + numbers;
+    return formatRun() + " -I " + numbers;
   }
 
   String formatRunByPattern(String namePattern) {

@@ -3,6 +3,7 @@ package dev.freezeframe.ninja.suite;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,11 +12,13 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Divides tests into the groups that must run in one task. A fixture is set up once, and may be a
- * process or a file outside the build directory, so all tests that use it need the same sandbox.
+ * process or a file outside the build directory, so all tests that use it need the same sandbox. A
+ * task has one position in the order of a serial ctest, so it also gets the tests between its own.
  */
 final class CTestGroups {
   private final List<CTestCase> tests;
@@ -28,18 +31,74 @@ final class CTestGroups {
     this.parents = IntStream.range(0, tests.size()).toArray();
   }
 
-  static Collection<List<CTestCase>> groupTests(List<CTestCase> tests) {
+  /** Returns the groups of the listing's selected tests, in the order of a serial ctest. */
+  static Collection<List<CTestCase>> groupTests(CTestListing listing) {
+    List<CTestCase> tests = sortTests(listing.testsWithFixtures());
     CTestGroups groups = new CTestGroups(tests);
     // CTest selects tests by name, and several directories may define the same name.
     groups.indexTests(test -> List.of(test.name())).values().forEach(groups::mergeGroups);
     groups.mergeDependents(groups.mergeFixtureUsers());
+    groups.mergeEnclosedTests();
+    // The tests that CTest adds for fixtures have other numbers, and CTest adds them in the task.
+    Map<String, List<CTestCase>> selectedByName =
+        listing.tests().stream()
+            .collect(Collectors.groupingBy(CTestCase::name, HashMap::new, Collectors.toList()));
     Map<Integer, List<CTestCase>> testsByRoot = new LinkedHashMap<>();
     for (int index = 0; index < tests.size(); index++) {
-      testsByRoot
-          .computeIfAbsent(groups.findRoot(index), _ -> new ArrayList<>())
-          .add(tests.get(index));
+      List<CTestCase> selected = selectedByName.remove(tests.get(index).name());
+      if (selected != null) {
+        testsByRoot
+            .computeIfAbsent(groups.findRoot(index), _ -> new ArrayList<>())
+            .addAll(selected);
+      }
     }
     return testsByRoot.values();
+  }
+
+  /** A serial ctest runs tests by descending cost, each after those on which it depends. */
+  private static List<CTestCase> sortTests(List<CTestCase> tests) {
+    Map<String, List<CTestCase>> testsByName =
+        tests.stream().collect(Collectors.groupingBy(CTestCase::name));
+    Set<Integer> visitedNumbers = new HashSet<>();
+    List<CTestCase> sorted = new ArrayList<>();
+    tests.stream()
+        .sorted(Comparator.comparingDouble(CTestCase::getCost).reversed())
+        .forEach(test -> appendTest(test, testsByName, visitedNumbers, sorted));
+    return sorted;
+  }
+
+  private static void appendTest(
+      CTestCase test,
+      Map<String, List<CTestCase>> testsByName,
+      Set<Integer> visitedNumbers,
+      List<CTestCase> sorted) {
+    if (visitedNumbers.add(test.number())) {
+      List<CTestCase> dependencies =
+          test.listValues("DEPENDS").stream()
+              .flatMap(name -> testsByName.getOrDefault(name, List.of()).stream().limit(1))
+              .sorted(Comparator.comparingInt(CTestCase::number))
+              .toList();
+      for (CTestCase dependency : dependencies) {
+        appendTest(dependency, testsByName, visitedNumbers, sorted);
+      }
+      sorted.add(test);
+    }
+  }
+
+  /** Makes every group a contiguous range of {@link #tests}. */
+  private void mergeEnclosedTests() {
+    int[] roots = IntStream.range(0, tests.size()).map(this::findRoot).toArray();
+    int[] lastIndexByRoot = new int[roots.length];
+    for (int index = 0; index < roots.length; index++) {
+      lastIndexByRoot[roots[index]] = index;
+    }
+    int endIndex = -1;
+    for (int index = 0; index < roots.length; index++) {
+      if (index <= endIndex) {
+        mergeGroups(List.of(index - 1, index));
+      }
+      endIndex = Math.max(endIndex, lastIndexByRoot[roots[index]]);
+    }
   }
 
   /** Returns the tests that require a fixture, or manage one that is required. */
@@ -63,7 +122,7 @@ final class CTestGroups {
     return allUsers;
   }
 
-  /** Otherwise a test that is ordered between two tests of a group would form a cycle with it. */
+  /** A test that depends on the user of a fixture may use that fixture too. */
   private void mergeDependents(Set<Integer> members) {
     Map<String, List<Integer>> dependentsByName = indexTests(test -> test.listValues("DEPENDS"));
     Queue<Integer> pending = new ArrayDeque<>(members);

@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.suite;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,9 +34,22 @@ import java.util.stream.Stream;
  * @param testsWithFixtures those, and the tests that CTest adds for their fixtures
  * @param mayChange the build may add, change or remove tests, so {@code tests} only suggests
  *     targets
+ * @param hasCustomCommands each start of CTest may execute commands before or after its tests
  */
-record CTestListing(List<CTestCase> tests, List<CTestCase> testsWithFixtures, boolean mayChange) {
-  /** A command of {@code CTEST_CUSTOM_PRE_TEST} or of a test file can print lines around it. */
+record CTestListing(
+    List<CTestCase> tests,
+    List<CTestCase> testsWithFixtures,
+    boolean mayChange,
+    boolean hasCustomCommands) {
+  /** In the order in which CTest looks for them. */
+  private static final List<String> CUSTOM_FILES =
+      List.of("CTestCustom.cmake", "CTestCustom.ctest");
+
+  /** An included file may set those variables too. */
+  private static final Pattern CUSTOM_COMMAND =
+      Pattern.compile("(?m)^[^#\n]*(CTEST_CUSTOM_(PRE|POST)_TEST|(?i:\\binclude) *\\()");
+
+  /** A launcher or a command of a test file can print lines around it. */
   private static final Pattern JSON_DOCUMENT =
       Pattern.compile("\\{\n  \"backtraceGraph\".*?\n}", Pattern.DOTALL);
 
@@ -47,9 +62,35 @@ record CTestListing(List<CTestCase> tests, List<CTestCase> testsWithFixtures, bo
   static CTestListing listTests(BuildGraph graph, CTestCommand command)
       throws IOException, InterruptedException {
     Path buildDirectory = graph.getBuildDirectory();
+    Optional<Path> customFile =
+        CUSTOM_FILES.stream().map(buildDirectory::resolve).filter(Files::isRegularFile).findFirst();
+    if (customFile.isEmpty()
+        || !CUSTOM_COMMAND.matcher(Files.readString(customFile.get(), ISO_8859_1)).find()) {
+      return listTests(graph, command, buildDirectory);
+    }
+    // CTest executes those commands even for a listing, and reads them in its working directory.
+    Path scratchDirectory = Files.createTempDirectory("freezeframe-ctest-");
+    try {
+      Files.writeString(
+          scratchDirectory.resolve("CTestTestfile.cmake"),
+          "subdirs([==[%s]==])\n".formatted(buildDirectory));
+      Files.writeString(
+          scratchDirectory.resolve(CUSTOM_FILES.getFirst()),
+          "include([==[%s]==])\nunset(CTEST_CUSTOM_PRE_TEST)\nunset(CTEST_CUSTOM_POST_TEST)\n"
+              .formatted(customFile.get()));
+      return listTests(graph, command, scratchDirectory);
+    } finally {
+      LocalFiles.deleteRecursively(scratchDirectory);
+    }
+  }
+
+  private static CTestListing listTests(
+      BuildGraph graph, CTestCommand command, Path workingDirectory)
+      throws IOException, InterruptedException {
+    Path buildDirectory = graph.getBuildDirectory();
     Trace trace = traceTestFiles(buildDirectory, command.getConfiguration());
     boolean mayChange = trace.mayChange() || buildsCTestFile(graph);
-    List<CTestCase> tests = runListing(buildDirectory, command.formatListing(), trace, mayChange);
+    List<CTestCase> tests = runListing(workingDirectory, command.formatListing(), trace, mayChange);
     if (tests.isEmpty() && !mayChange) {
       throw new InvalidWorkflowException(
           "no CTest test in " + buildDirectory + " matches \"" + command.pattern() + "\"");
@@ -58,16 +99,17 @@ record CTestListing(List<CTestCase> tests, List<CTestCase> testsWithFixtures, bo
         tests,
         tests.stream().allMatch(test -> test.listValues("FIXTURES_REQUIRED").isEmpty())
             ? tests
-            : runListing(buildDirectory, command.formatListingWithFixtures(), trace, mayChange),
-        mayChange);
+            : runListing(workingDirectory, command.formatListingWithFixtures(), trace, mayChange),
+        mayChange,
+        /* hasCustomCommands= */ !workingDirectory.equals(buildDirectory));
   }
 
   private static List<CTestCase> runListing(
-      Path buildDirectory, String listCommand, Trace trace, boolean mayChange)
+      Path workingDirectory, String listCommand, Trace trace, boolean mayChange)
       throws IOException, InterruptedException {
     Process ctest =
         new ProcessBuilder("/bin/sh", "-c", listCommand)
-            .directory(buildDirectory.toFile())
+            .directory(workingDirectory.toFile())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     ctest.getOutputStream().close();

@@ -30,10 +30,15 @@ public final class CTestSuite implements TestSuite {
   @Override
   public WorkflowPlan.Builder buildPlan(PlanBuilder builder) {
     TestPlan plan = new TestPlan(builder, options, "ctest");
-    if (listing.mayChange()) {
+    if (listing.hasCustomCommands()) {
+      // Those commands must execute once, around all tests.
+      String suffix = listing.mayChange() ? " group/all" : "/" + listing.tests().getFirst().name();
+      plan.addTask(
+          plan.createTask(suffix, command.formatRun()).addDependencies(plan.getTargetsTask()));
+    } else if (listing.mayChange()) {
       CTestDiscovery.addTasks(plan, command);
     } else {
-      CTestTasks.addTasks(plan, command, listing.tests());
+      CTestTasks.addTasks(plan, command, listing);
     }
     return plan.getPlan();
   }

@@ -20,8 +20,6 @@ final class CTestTasks {
 
   private final TestPlan plan;
   private final CTestCommand command;
-  private final Map<String, List<CTestCase>> pendingGroupsByTest = new HashMap<>();
-  private final Map<String, Integer> numbersByTest = new HashMap<>();
 
   /** For a group of disabled tests, which has no task, the tasks that it would follow. */
   private final Map<String, Set<Integer>> tasksByTest = new HashMap<>();
@@ -31,33 +29,15 @@ final class CTestTasks {
     this.command = command;
   }
 
-  static void addTasks(TestPlan plan, CTestCommand command, List<CTestCase> tests) {
-    CTestTasks tasks = new CTestTasks(plan, command);
-    for (List<CTestCase> group : CTestGroups.groupTests(tests)) {
-      group.forEach(test -> tasks.pendingGroupsByTest.put(test.name(), group));
-    }
-    tests.forEach(test -> tasks.numbersByTest.putIfAbsent(test.name(), test.number()));
-    // The order of the tasks is that of a serial ctest.
-    tests.stream()
-        .sorted(Comparator.comparingDouble(CTestCase::getCost).reversed())
-        .forEach(test -> tasks.addGroupOf(test.name()));
+  static void addTasks(TestPlan plan, CTestCommand command, CTestListing listing) {
+    CTestGroups.groupTests(listing).forEach(new CTestTasks(plan, command)::addGroup);
   }
 
-  /** Adds a pending group after the groups on which it depends. */
-  private void addGroupOf(String testName) {
-    List<CTestCase> group = pendingGroupsByTest.get(testName);
-    if (group == null) {
-      return;
-    }
-    group.forEach(test -> pendingGroupsByTest.remove(test.name()));
+  /** The groups on which {@code group} depends must have been added. */
+  private void addGroup(List<CTestCase> group) {
     Set<Integer> dependencies = new TreeSet<>(List.of(plan.getTargetsTask()));
     for (CTestCase test : group) {
-      List<String> earlierTests =
-          test.listValues("DEPENDS").stream()
-              .sorted(Comparator.comparingInt(name -> numbersByTest.getOrDefault(name, 0)))
-              .toList();
-      for (String earlierTest : earlierTests) {
-        addGroupOf(earlierTest);
+      for (String earlierTest : test.listValues("DEPENDS")) {
         dependencies.addAll(tasksByTest.getOrDefault(earlierTest, Set.of()));
       }
     }
@@ -78,7 +58,7 @@ final class CTestTasks {
     CTestCase first =
         enabledTests.stream()
             .filter(test -> test.listManagedFixtures().isEmpty())
-            .findFirst()
+            .min(Comparator.comparingInt(CTestCase::number))
             .orElse(enabledTests.getFirst());
     String pattern =
         group.stream()

@@ -1,11 +1,11 @@
 # Reads the listing of "ctest --show-only=json-v1", which has one key or element on each line, and
 # writes these files to the directory in the variable "directory":
-#   independent          one name on each line, in the order of a serial ctest
-#   independent-numbers  on each line the argument of "ctest -I" for a name, a space and that name
-#   constrained          the name of the first test with an order, a lock or a fixture
-#   constrained-numbers  the argument of "ctest -I" for all such tests
-# A test is selected by its number, so its name is only a label. A disabled test is only among
-# constrained-numbers, since others may be ordered through it.
+#   tasks    the end of each task's name, in the order of a serial ctest
+#   numbers  on each line the argument of "ctest -I" for a task, a space and its line in "tasks"
+#   group    the numbers of the tests with an order, a lock or a fixture
+# Those tests share a task, and so do tests with one name. A task also gets the tests between its own.
+# A test is selected by its number, so its name is only a label. A disabled test is selected only if
+# others may be ordered through it.
 
 function parse_hexadecimal(text,    value, position) {
   for (position = 1; position <= length(text); position++)
@@ -38,14 +38,44 @@ function read_string(    text, decoded, start, size) {
   return (decoded text) == "" ? "\"\"" : decoded text
 }
 
-# Keeps the names in a stable order of descending cost.
-function insert_independent_name(name, cost,    position) {
-  for (position = ++independent_count; position > 1 && independent_costs[position - 1] < cost; position--) {
-    independent_names[position] = independent_names[position - 1]
-    independent_costs[position] = independent_costs[position - 1]
+# Keeps the numbers in a stable order of descending cost.
+function insert_number(number,    position) {
+  for (position = ++selected_count; position > 1 && costs[selected[position - 1]] + 0 < costs[number] + 0; position--)
+    selected[position] = selected[position - 1]
+  selected[position] = number
+}
+
+# Tests with equal keys share a task.
+function get_key(number) {
+  return (names[number] in is_constrained) ? "group" : "/" names[number]
+}
+
+# Writes the task for the tests from the position "start" on, and returns the position after them.
+function write_task(start,    end, position, number, key, numbers, suffix, group_suffix) {
+  numbers = "0,0,0"
+  end = start
+  for (position = start; position <= end; position++) {
+    number = selected[position]
+    key = get_key(number)
+    if (last_positions[key] > end)
+      end = last_positions[key]
+    numbers = numbers "," number
+    if (!(number in is_disabled) && suffix == "")
+      suffix = "/" names[number]
+    if (!(number in is_disabled) && key == "group" && group_suffix == "")
+      group_suffix = " group/" names[number]
   }
-  independent_names[position] = name
-  independent_costs[position] = cost
+  # These may exceed the size limit of an argument.
+  if (group_suffix != "") {
+    print numbers > (directory "/group")
+    numbers = directory "/group"
+    suffix = group_suffix
+  }
+  if (suffix != "") {
+    print suffix > (directory "/tasks")
+    print numbers " " suffix > (directory "/numbers")
+  }
+  return position
 }
 
 /^  "/ { is_in_tests = $1 == "\"tests\"" }
@@ -67,26 +97,13 @@ END {
     print "no CTest test matches the pattern of --test-regex"
     exit 1
   }
-  printf "" > (directory "/independent")
-  printf "" > (directory "/independent-numbers")
-  printf "" > (directory "/constrained")
-  printf "0,0,0" > (directory "/constrained-numbers")
-  for (number = 1; number <= test_count; number++) {
-    name = names[number]
-    if (name in is_constrained) {
-      if (!(number in is_disabled) && constrained_count++ == 0)
-        print name > (directory "/constrained")
-      printf ",%d", number > (directory "/constrained-numbers")
-    } else if (!(number in is_disabled)) {
-      if (!(name in numbers))
-        insert_independent_name(name, costs[number] + 0)
-      numbers[name] = numbers[name] "," number
-    }
-  }
-  print "" > (directory "/constrained-numbers")
-  for (position = 1; position <= independent_count; position++) {
-    name = independent_names[position]
-    print name > (directory "/independent")
-    print "0,0,0" numbers[name] " " name > (directory "/independent-numbers")
-  }
+  printf "" > (directory "/tasks")
+  printf "" > (directory "/numbers")
+  for (number = 1; number <= test_count; number++)
+    if (names[number] in is_constrained || !(number in is_disabled))
+      insert_number(number)
+  for (position = 1; position <= selected_count; position++)
+    last_positions[get_key(selected[position])] = position
+  for (position = 1; position <= selected_count; )
+    position = write_task(position)
 }

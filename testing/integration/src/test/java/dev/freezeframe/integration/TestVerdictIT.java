@@ -156,6 +156,58 @@ class TestVerdictIT {
     assertThat(project.buildTargets("--test")).containsExactly("ctest/passing");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void preTestCommandExecutesOnceAndNotInADryRun(boolean isDiscovered) throws IOException {
+    project.writeFile("empty.cmake", "");
+    configureCmake(
+        "Ninja",
+        """
+        add_executable(tool EXCLUDE_FROM_ALL tool.c)
+        add_test(NAME built COMMAND tool)
+        add_test(write touch result)
+        add_test(check cat result)
+        set_tests_properties(check PROPERTIES DEPENDS write)
+        """
+            + (isDiscovered ? INCLUDE_EMPTY_FILE : ""));
+    project.writeFile(
+        "build/CTestCustom.cmake",
+        """
+        set(CTEST_CUSTOM_PRE_TEST "rm -f %1$s/result")
+        set(CTEST_CUSTOM_POST_TEST "mkdir %1$s/report")
+        """
+            .formatted(project.getBuildDirectory()));
+
+    project.buildTargets("--test");
+    project.runNinja("-n", "--test").expectSuccess();
+
+    assertThat(project.resolveOutput("result")).exists();
+    assertThat(project.resolveOutput("report")).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "${CMAKE_COMMAND} -E time, false",
+    "${CMAKE_COMMAND} -E time, true",
+    "${CMAKE_CTEST_COMMAND} --launch --build-dir . --, false"
+  })
+  void argumentsOfTheTestTargetApplyBehindALauncher(String launcher, boolean isDiscovered)
+      throws IOException {
+    project.writeFile("empty.cmake", "");
+    configureCmake(
+        "Ninja",
+        """
+        set_property(GLOBAL PROPERTY RULE_LAUNCH_CUSTOM "%s")
+        set(CMAKE_CTEST_ARGUMENTS -C Full)
+        add_test(NAME quick COMMAND true)
+        add_test(NAME full CONFIGURATIONS Full COMMAND false)
+        """
+                .formatted(launcher)
+            + (isDiscovered ? INCLUDE_EMPTY_FILE : ""));
+
+    assertThat(listFailedTests()).containsExactly("ctest/full");
+  }
+
   @Test
   void groupThatIsTooLargeForOnePatternRunsExactlyItsTests() throws IOException {
     configureCmake(
@@ -380,8 +432,32 @@ class TestVerdictIT {
   }
 
   @Test
-  @KnownIssue("grouped-test-misses-file-of-earlier-test")
-  void testWithAFixtureSeesTheFileOfATestThatFollowsTheSetup() throws IOException {
+  void failedTestIsNotRepeatedForAFileThatItHasNotRead() throws IOException {
+    Path marker = cluster.createDirectory("markers").resolve("has-run");
+    configureCmake(
+        "Ninja",
+        "add_test(writer touch unrelated)\nadd_test(flaky sh -c \"! mkdir %s\")".formatted(marker));
+
+    JsonNode status = project.runNinja("--test").expectExitCode(1).parseJson();
+
+    assertThat(status.path("failures").findValuesAsText("task")).containsExactly("ctest/flaky");
+  }
+
+  @Test
+  void failureEndsTheRunWhileALaterTestIsRunning() throws IOException {
+    Path script =
+        project.writeFile(
+            "wait.sh", cluster.createProbe().createCommand("write_heartbeats_until never"));
+    configureCmake("Ninja", "add_test(failing false)\nadd_test(endless sh %s)".formatted(script));
+
+    project.runNinja("--test").expectExitCode(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testWithAFixtureSeesTheFileOfATestThatFollowsTheSetup(boolean isDiscovered)
+      throws IOException {
+    project.writeFile("empty.cmake", "");
     configureCmake(
         "Ninja",
         """
@@ -390,9 +466,35 @@ class TestVerdictIT {
         add_test(reader test ! -e errors.log)
         set_tests_properties(setup PROPERTIES FIXTURES_SETUP database)
         set_tests_properties(reader PROPERTIES FIXTURES_REQUIRED database)
-        """);
+        """
+            + (isDiscovered ? INCLUDE_EMPTY_FILE : ""));
 
     assertThat(project.runNinja("--test").exitCode()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"., false", "., true", "^[a-g]$, false"})
+  void testsAroundAndBetweenThoseOfAFixtureKeepTheOrderOfCtest(String pattern, boolean isDiscovered)
+      throws IOException {
+    project.writeFile("empty.cmake", "");
+    configureCmake(
+        "Ninja",
+        """
+        foreach(name a b c setup d e cleanup f g)
+          add_test(${name} sh -c "echo ${name} >>order")
+        endforeach()
+        set_tests_properties(setup PROPERTIES FIXTURES_SETUP database)
+        set_tests_properties(b e PROPERTIES FIXTURES_REQUIRED database)
+        set_tests_properties(cleanup PROPERTIES FIXTURES_CLEANUP database)
+        """
+            + (isDiscovered ? INCLUDE_EMPTY_FILE : ""));
+    String expectedOrder =
+        project.runScript(
+            "cd build && ctest -R '%s' >/dev/null && cat order && rm order".formatted(pattern));
+
+    project.buildTargets("--test-regex", pattern);
+
+    assertThat(project.resolveOutput("order")).hasContent(expectedOrder);
   }
 
   @Test
