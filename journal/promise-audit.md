@@ -15,7 +15,7 @@ that list with the documents after the fixes. This was reading, except for the t
 | The state `lost` | Added to the HTTP API's list. |
 | The cut of a frozen run can be read | The promise stays. The loss of a worker before its backup is a known issue. |
 | The blob store's version | It is 3. The internals said 2. |
-| Compilers do not mix | The fallback is deleted. What remains is `script-mixes-program-versions`. |
+| Compilers do not mix | The fallback is deleted. What remains is `unobservable-script-mixes-program-versions`. |
 | A result that saw a full disk is discarded | The promise stays. Its exceptions are known issues. |
 | Distinct PIDs | A [design limit](task-pids.md): the PIDs are finite, so a task can outgrow its range. No test shows a collision. |
 | No task reads a key | True with namespaces, which are now required by default. What remains is `task-without-namespaces-reads-credentials`. |

@@ -1,10 +1,12 @@
 package dev.freezeframe.action;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.protocol.Toolchain;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -18,6 +20,12 @@ public final class LocalTools {
   /** The {@code PATH} of a task that does not set it. */
   public static final String DEFAULT_SEARCH_PATH =
       System.getenv().getOrDefault("PATH", "/usr/local/bin:/usr/bin:/bin");
+
+  /**
+   * Followed by an absolute path, it names the entry at that path. A symbolic link and an absent
+   * path then have digests too.
+   */
+  public static final String ENTRY_PREFIX = "path ";
 
   /** A file that is neither executable nor readable by everyone may be a node's key. */
   private static final int PUBLIC_MODE_BITS = 0104;
@@ -70,7 +78,23 @@ public final class LocalTools {
         .toList();
   }
 
+  private Optional<ByteString> findEntryDigest(Path path) {
+    if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
+      return findDigest(path.toString());
+    }
+    try {
+      String answer =
+          Files.isSymbolicLink(path) ? "link " + Files.readSymbolicLink(path) : "no file";
+      return Optional.of(Digests.computeDigest(ByteString.copyFromUtf8(answer)).getSha256());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
   private Optional<ByteString> findDigest(String name) {
+    if (name.startsWith(ENTRY_PREFIX + "/")) {
+      return findEntryDigest(Path.of(name.substring(ENTRY_PREFIX.length())));
+    }
     Optional<Path> file = findFile(name);
     if (file.isEmpty()) {
       return Optional.empty();

@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  * @param testPattern a regular expression that selects CTest or Meson tests to run after the
  *     targets
  * @param maxJobCount the limit on concurrent tasks, or 0 for none
+ * @param pinnedNames the files of which earlier runs of the command have mixed versions, named as
+ *     in {@code Toolchain.digests}
  */
 public record BuildOptions(
     List<String> targets,
@@ -38,6 +40,7 @@ public record BuildOptions(
     boolean rebuild,
     Optional<String> testPattern,
     int maxJobCount,
+    Set<String> pinnedNames,
     Set<Mode> modes) {
   /** Ninja's {@code -n}, {@code -v} and {@code -d explain}, and {@code --detach}. */
   public enum Mode {

@@ -17,6 +17,7 @@ import dev.freezeframe.cli.command.SubmissionOptions;
 import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.text.StatusText;
+import dev.freezeframe.client.toolchain.ToolchainPlanner;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.NinjaPaths;
 import dev.freezeframe.ninja.run.BuildLoader;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,9 @@ import picocli.CommandLine.Parameters;
 public final class NinjaCommand extends CliCommand {
   /** Each further run has the edges that the dyndep files of the one before have named. */
   private static final int MAX_RUN_COUNT = 100;
+
+  /** A file can take three runs, and a run with one version of it can read further files. */
+  private static final int MAX_MIXED_RUN_COUNT = 6;
 
   @Parameters(
       paramLabel = "TARGET",
@@ -140,6 +145,9 @@ public final class NinjaCommand extends CliCommand {
 
   @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
 
+  /** See {@link BuildOptions#pinnedNames}. */
+  private final Set<String> pinnedNames = new HashSet<>();
+
   @Override
   protected ExitCode executeCommand(CommandContext context)
       throws IOException, InterruptedException {
@@ -168,6 +176,7 @@ public final class NinjaCommand extends CliCommand {
     boolean mayReuseRun = !dryRun && context.configFile().isPresent();
     int runCount = 0;
     int rescanCount = 0;
+    int mixedRunCount = 0;
     List<BreakpointInfo> breakpoints = List.of();
     while (true) {
       try (PendingAccess access = PendingAccess.startConnecting(context);
@@ -219,8 +228,18 @@ public final class NinjaCommand extends CliCommand {
         breakpoints = status.breakpoints();
 
         boolean hasNewEdges = outcome.plan().needsAnotherRun();
-        if (status.state() == RunState.CANCELLED
-            || !(hasNewEdges || outcome.isDiscarded() || build.hasUnconfirmedRun())) {
+        boolean isMixed = !outcome.mixedNames().isEmpty();
+        if (isMixed) {
+          output.printProgress(
+              "The tasks of run %s have used several versions of %s, so those edges are not up to date"
+                  .formatted(status.run(), ToolchainPlanner.formatNames(outcome.mixedNames())));
+        }
+        boolean isIncomplete =
+            hasNewEdges
+                || outcome.isDiscarded()
+                || build.hasUnconfirmedRun()
+                || (isMixed && status.state() == RunState.SUCCEEDED);
+        if (status.state() == RunState.CANCELLED || !isIncomplete) {
           return reportStatus(status, output);
         }
         if (!status.overrides().isEmpty()) {
@@ -228,6 +247,12 @@ public final class NinjaCommand extends CliCommand {
               "the build needs another run, which would drop the changes of the restarts of %s. Apply them to the local files and build again"
                   .formatted(status.run()));
         }
+        if (isMixed && ++mixedRunCount >= MAX_MIXED_RUN_COUNT) {
+          throw new IOException(
+              "the tasks still use several versions of %s after %d runs. Select uniform workers with --label"
+                  .formatted(ToolchainPlanner.formatNames(outcome.mixedNames()), mixedRunCount));
+        }
+        pinnedNames.addAll(outcome.mixedNames());
         if (runCount >= MAX_RUN_COUNT) {
           throw new IOException(
               "the build is incomplete, because %s after %d runs"
@@ -241,11 +266,13 @@ public final class NinjaCommand extends CliCommand {
           output.printProgress("The build continues with the original files");
           continue;
         }
-        output.printProgress(
-            hasNewEdges
-                ? "A dyndep file names further edges, so the build continues"
-                : "Run %s may have read outdated host files, so the build continues"
-                    .formatted(status.run()));
+        if (hasNewEdges) {
+          output.printProgress("A dyndep file names further edges, so the build continues");
+        } else if (!isMixed) {
+          output.printProgress(
+              "Run %s may have read outdated host files, so the build continues"
+                  .formatted(status.run()));
+        }
       } catch (PlannedRun.OutdatedScanException e) {
         if (++rescanCount > PlannedRun.MAX_RESCAN_COUNT) {
           throw e;
@@ -393,6 +420,7 @@ public final class NinjaCommand extends CliCommand {
         rebuild,
         Optional.ofNullable(testPattern).or(() -> runsTests ? Optional.of(".") : Optional.empty()),
         maxJobCount,
+        Set.copyOf(pinnedNames),
         modes);
   }
 

@@ -1,22 +1,16 @@
 package dev.freezeframe.client.toolchain;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.action.DigestSource;
 import dev.freezeframe.action.LocalTools;
-import dev.freezeframe.api.MediaTypes;
-import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClusterConnection;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.Toolchain;
-import dev.freezeframe.protocol.ToolchainQuery;
 import dev.freezeframe.protocol.ToolchainSurvey;
 import dev.freezeframe.protocol.WorkflowPlan;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -34,11 +28,11 @@ import java.util.stream.Stream;
 
 /** Requires one version of each program for all tasks of a Ninja build. */
 public final class ToolchainPlanner {
-  private static final Duration SERVER_WAIT = Duration.ofSeconds(60);
   private static final int MAX_REPORTED_NAME_COUNT = 10;
 
   private final WorkflowPlan.Builder plan;
   private final Optional<String> searchPath;
+  private final Map<String, String> environment;
   private final Map<String, String> labels;
   private final LocalTools localTools;
   private final List<Path> roots;
@@ -54,6 +48,7 @@ public final class ToolchainPlanner {
       DigestSource digests) {
     this.plan = plan;
     this.searchPath = Optional.ofNullable(environment.get("PATH"));
+    this.environment = environment;
     this.labels = labels;
     this.localTools = new LocalTools(searchPath, digests);
     this.roots =
@@ -62,20 +57,37 @@ public final class ToolchainPlanner {
             .toList();
   }
 
-  /** Asks the workers for their versions, and tells the user of those that differ. */
-  public void addToolchains(ClusterConnection connection, Consumer<String> printLine) {
+  /**
+   * Asks the workers for their versions, and tells the user of those that differ.
+   *
+   * @param pinnedNames further files, of which every task requires one version if the workers
+   *     differ
+   */
+  public void addToolchains(
+      ClusterConnection connection, Set<String> pinnedNames, Consumer<String> printLine) {
     List<List<String>> programsByTask =
         plan.getTasksList().parallelStream()
             .map(TaskPlan::getCommand)
             .map(CommandPrograms::listPrograms)
             .toList();
-    List<String> names = listNames(findPrograms(programsByTask));
+    List<String> names =
+        Stream.concat(
+                listNames(findPrograms(programsByTask)).stream(), pinnedNames.stream().sorted())
+            .distinct()
+            .toList();
     if (names.isEmpty()) {
       return;
     }
     CompletableFuture<Toolchain> client =
         CompletableFuture.supplyAsync(() -> localTools.describeFiles(names));
-    List<ToolchainSurvey.Group> groups = surveyWorkers(connection, names).getGroupsList();
+    ToolchainSurvey survey =
+        new ToolchainClient(connection, environment, labels).surveyWorkers(names);
+    List<ToolchainSurvey.Group> groups = survey.getGroupsList();
+    // The build itself may change a file on which the workers agree.
+    List<String> sharedNames =
+        pinnedNames.stream()
+            .filter(name -> ToolchainClient.listVersions(survey, name).size() > 1)
+            .toList();
     // Without any requirement, the workers that come later could mix their versions.
     List<ToolchainSurvey.Group> candidates =
         groups.isEmpty()
@@ -86,7 +98,7 @@ public final class ToolchainPlanner {
     for (int task = 0; task < programsByTask.size(); task++) {
       long id =
           idsByPrograms.computeIfAbsent(
-              programsByTask.get(task), programs -> addToolchain(choice, programs));
+              programsByTask.get(task), programs -> addToolchain(choice, programs, sharedNames));
       plan.setTasks(
           task,
           plan.getTasks(task).toBuilder()
@@ -135,25 +147,14 @@ public final class ToolchainPlanner {
         .toList();
   }
 
-  private ToolchainSurvey surveyWorkers(ClusterConnection connection, List<String> names) {
-    ToolchainQuery.Builder query =
-        ToolchainQuery.newBuilder().addAllNames(names).putAllLabels(labels);
-    searchPath.ifPresent(query::setSearchPath);
-    ApiCall call =
-        ApiCall.post("/v1/toolchains")
-            .withBody(MediaTypes.PROTOBUF, query.build().toByteArray())
-            .withServerWait(SERVER_WAIT);
-    try {
-      return ToolchainSurvey.parseFrom(connection.send(call));
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException("the coordinator's reply is not a ToolchainSurvey", e);
-    }
-  }
-
   /** Returns the ID of the toolchain, or 0 if nothing is required. */
-  private long addToolchain(ToolchainChoice choice, List<String> programs) {
+  private long addToolchain(
+      ToolchainChoice choice, List<String> programs, List<String> sharedNames) {
+    Set<String> names = new TreeSet<>(listNames(programs));
+    names.addAll(sharedNames);
     Toolchain.Builder toolchain =
-        choice.selectToolchain(programs, new TreeSet<>(listNames(programs)));
+        choice.selectToolchain(
+            Stream.concat(programs.stream(), sharedNames.stream()).toList(), names);
     if (toolchain.getDigestsCount() == 0) {
       return 0;
     }
@@ -194,7 +195,7 @@ public final class ToolchainPlanner {
     }
   }
 
-  private static String formatNames(Collection<String> names) {
+  public static String formatNames(Collection<String> names) {
     return names.stream().sorted().limit(MAX_REPORTED_NAME_COUNT).collect(Collectors.joining(", "))
         + (names.size() > MAX_REPORTED_NAME_COUNT
             ? " and " + (names.size() - MAX_REPORTED_NAME_COUNT) + " more"

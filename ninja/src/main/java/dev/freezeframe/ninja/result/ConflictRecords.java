@@ -53,16 +53,20 @@ public final class ConflictRecords {
         }
       }
     }
+    pathsByEdge.replaceAll((_, path) -> "the last build could not write " + path);
+    invalidateEdges(graph, history, pathsByEdge);
+  }
+
+  /** Makes the recorded edges among the keys of {@code reasonsByEdge} execute in the next build. */
+  public static void invalidateEdges(
+      BuildGraph graph, BuildHistory history, Map<String, String> reasonsByEdge)
+      throws IOException {
     Map<String, BuildHistory.NewRecord> records = new HashMap<>();
-    pathsByEdge.forEach(
-        (name, path) ->
+    reasonsByEdge.forEach(
+        (name, reason) ->
             history
                 .findRecord(name)
-                .map(
-                    record ->
-                        record.toBuilder()
-                            .setExecutionReason("the last build could not write " + path)
-                            .build())
+                .map(record -> record.toBuilder().setExecutionReason(reason).build())
                 .ifPresent(
                     record -> records.put(name, new BuildHistory.NewRecord(record, List.of()))));
     history.updateRecords(records, graph);

@@ -10,6 +10,8 @@ import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.DownloadClient;
+import dev.freezeframe.client.toolchain.ToolchainClient;
+import dev.freezeframe.client.toolchain.ToolchainPlanner;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildEdge;
@@ -74,6 +76,9 @@ public final class NinjaBuild {
   private boolean hasUnconfirmedRun;
 
   private boolean hasDiscardedRun;
+
+  /** See {@link MixedVersions#names}. */
+  private Set<String> mixedNames = Set.of();
 
   NinjaBuild(
       StateDirectory stateDirectory,
@@ -262,6 +267,14 @@ public final class NinjaBuild {
   }
 
   /**
+   * Returns the programs and system files of which the collected run has used several versions. The
+   * affected edges are outdated, and another run needs these as {@link BuildOptions#pinnedNames}.
+   */
+  public Set<String> getMixedNames() {
+    return mixedNames;
+  }
+
+  /**
    * Writes the outputs of the interrupted command's run, which has finished, unless one would
    * replace a later local change. The build must be opened again afterwards.
    */
@@ -290,7 +303,7 @@ public final class NinjaBuild {
         return;
       }
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
-      earlier.publishResults(publisher, downloader, submittedFiles, () -> {});
+      earlier.publishResults(client, publisher, downloader, submittedFiles, () -> {});
     }
   }
 
@@ -323,10 +336,15 @@ public final class NinjaBuild {
       }
       return status;
     }
-    publishResults(publisher, downloader, submittedFiles, hostDigests::awaitPrefetches);
+    publishResults(client, publisher, downloader, submittedFiles, hostDigests::awaitPrefetches);
     checkManifestCurrent(status);
     if (status.state() == RunState.SUCCEEDED) {
       checkDyndepFiles(run, downloader.listResults());
+      if (planner.isEmpty() && !mixedNames.isEmpty()) {
+        throw new IOException(
+            "the tasks of run %s have used several versions of %s. Repeat the build's own command without --detach, which runs those edges again with one version"
+                .formatted(run, ToolchainPlanner.formatNames(mixedNames)));
+      }
       hasUnconfirmedRun =
           hasUnconfirmedRun
               && !new HostFileCheck(
@@ -474,7 +492,24 @@ public final class NinjaBuild {
     printLine.accept("In run " + run + ", " + publisher.describeDiscardedRun());
   }
 
+  private MixedVersions findMixedVersions(
+      FreezeframeClient client, List<StagedResult> results, TreeView submittedFiles)
+      throws IOException {
+    Optional<BuildOptions> options = planner.map(RunPlanner::getOptions);
+    return MixedVersions.findMixedVersions(
+        results,
+        history,
+        submittedFiles,
+        new LocalFileView(digests::getCurrentDigest),
+        options.map(BuildOptions::pinnedNames).orElse(Set.of()),
+        new ToolchainClient(
+            client.getConnection(),
+            options.map(BuildOptions::environment).orElse(Map.of()),
+            options.map(BuildOptions::labels).orElse(Map.of())));
+  }
+
   private void publishResults(
+      FreezeframeClient client,
       OutputPublisher publisher,
       ResultDownloader downloader,
       TreeView submittedFiles,
@@ -484,6 +519,8 @@ public final class NinjaBuild {
     List<FileEntry> sourceOverrides = downloader.getSourceOverrides();
     DyndepFiles dyndepFiles = readFinalDyndepFiles(results);
     Set<String> revertedPaths = publisher.listRevertedPaths();
+    MixedVersions mixed = findMixedVersions(client, results, submittedFiles);
+    mixedNames = mixed.names();
     // The recording reads no file of the source and build directories.
     try (BackgroundTask<ByteString> historyState =
         new BackgroundTask<>(
@@ -491,6 +528,9 @@ public final class NinjaBuild {
             () -> {
               awaitHostDigests.run();
               recordResults(results, sourceOverrides, submittedFiles, dyndepFiles, revertedPaths);
+              if (!mixed.reasonsByTask().isEmpty()) {
+                ConflictRecords.invalidateEdges(graph, history, mixed.reasonsByTask());
+              }
               return history.serializeState();
             })) {
       publishFiles(publisher, results, sourceOverrides);

@@ -179,7 +179,7 @@ final class RunPlanner {
             startPlan(builder, tests, workspace),
             (plan, client) ->
                 new ToolchainPlanner(plan, options.environment(), options.labels(), digests)
-                    .addToolchains(client.getConnection(), printLine)));
+                    .addToolchains(client.getConnection(), options.pinnedNames(), printLine)));
   }
 
   /** Returns nothing if the same command could have work to do even if no file changes. */

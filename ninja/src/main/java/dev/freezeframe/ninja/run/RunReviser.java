@@ -9,6 +9,7 @@ import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -20,8 +21,10 @@ public final class RunReviser {
    * How a run has ended, and its last plan.
    *
    * @param isDiscarded as in {@link NinjaBuild#hasDiscardedRun}
+   * @param mixedNames as in {@link NinjaBuild#getMixedNames}
    */
-  public record Outcome(RunStatus status, PlannedRun plan, boolean isDiscarded) {}
+  public record Outcome(
+      RunStatus status, PlannedRun plan, boolean isDiscarded, Set<String> mixedNames) {}
 
   /** Abandons the downloads of the old plan. */
   private static final class OutdatedPlanException extends RuntimeException {
@@ -76,7 +79,7 @@ public final class RunReviser {
                   return last;
                 });
 
-        return new Outcome(status, plan, build.hasDiscardedRun());
+        return new Outcome(status, plan, build.hasDiscardedRun(), build.getMixedNames());
       } catch (OutdatedPlanException _) {
         revisePlanWithRescans(client, client.getStatus(run));
       }

@@ -60,7 +60,16 @@ record NinjaProject(TestCluster cluster, Path directory) {
   /** Returns the options of a command that has only {@code targets}. */
   static BuildOptions createBuildOptions(List<String> targets) {
     return new BuildOptions(
-        targets, List.of(), List.of(), Map.of(), Map.of(), false, Optional.empty(), 0, Set.of());
+        targets,
+        List.of(),
+        List.of(),
+        Map.of(),
+        Map.of(),
+        false,
+        Optional.empty(),
+        0,
+        Set.of(),
+        Set.of());
   }
 
   Path getBuildDirectory() {

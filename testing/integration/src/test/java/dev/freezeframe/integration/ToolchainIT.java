@@ -8,13 +8,17 @@ import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -158,19 +162,90 @@ class ToolchainIT {
   }
 
   @Test
-  @KnownIssue("script-mixes-program-versions")
   void tasksUseOneVersionOfAProgramThatOnlyAScriptStarts() throws IOException {
-    project.writeFile("wrapper.sh", "sleep 1; translate\n");
-    project.writeManifest(
-        IntStream.range(0, TASK_COUNT)
-            .mapToObj(
-                "build out%1$d: sh ../wrapper.sh\n  c = sh ../wrapper.sh > out%1$d\n"::formatted)
-            .collect(Collectors.joining()));
+    writeScriptEdges("sleep 1; translate\n");
     restartWorker("worker-1", "new");
 
     project.runNinja().expectSuccess();
 
     assertThat(readOutputs()).hasSize(1);
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void attachFailsIfAScriptHasStartedTwoVersionsAndTheNextBuildUsesOne() throws IOException {
+    writeScriptEdges("sleep 1; translate\n");
+    restartWorker("worker-1", "new");
+    TestRun run = project.submitPaused();
+    run.resumeThroughApi();
+
+    assertThat(project.runNinja("--attach", run.id()).expectExitCode(1).stdout())
+        .contains("several versions of translate");
+
+    project.runNinja().expectSuccess();
+    assertThat(readOutputs()).hasSize(1);
+  }
+
+  @Test
+  void edgeRunsAgainIfASystemHeaderIsReplacedBeforeAnotherEdgeReadsIt() throws IOException {
+    Path header = Files.writeString(toolDirectory.resolve("system.h"), "old");
+    project.writeManifest(
+        """
+        build first: sh
+          c = cp %1$s first
+        build second: sh || first
+          c = cp %1$s second
+        """
+            .formatted(header));
+    var build = CompletableFuture.supplyAsync(() -> project.runNinja("--paused"));
+    TestRun run = project.waitForFrozenRun();
+    run.runJson("break", "second", "--once");
+    run.resumeThroughApi();
+    run.waitForTaskState("first", "succeeded");
+    run.waitUntilFrozen();
+    Files.writeString(header, "new");
+    // A read within 20 ms of a change has no known answer.
+    Instant changeTime = Files.getLastModifiedTime(header).toInstant();
+    Polling.waitUntil(
+        "the header is stable", () -> Instant.now().isAfter(changeTime.plusSeconds(2)));
+    run.resumeThroughApi();
+
+    assertThat(build.join().expectSuccess().stderr())
+        .contains("several versions of path " + header);
+    assertThat(project.resolveOutput("first")).hasContent("new");
+    assertThat(project.resolveOutput("second")).hasContent("new");
+  }
+
+  @Test
+  void scriptsMayNameTwoProgramsWithOneFileName() throws IOException {
+    restartWorker("worker-1", "new");
+    selectVersion("cross");
+    project.writeFile("wrapper.sh", toolDirectory + "/$1/translate\n");
+    project.writeManifest(
+        """
+        build native: sh
+          c = sh ../wrapper.sh old > native
+        build cross: sh
+          c = sh ../wrapper.sh cross > cross
+        """);
+
+    assertThat(project.runNinja().expectSuccess().stderr()).doesNotContain("several versions");
+  }
+
+  /** A connection to a loopback socket makes the reads of a task unobservable. */
+  @Test
+  @KnownIssue("unobservable-script-mixes-program-versions")
+  void unobservableTasksUseOneVersionOfAProgramThatOnlyAScriptStarts() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      writeScriptEdges(
+          "bash -c ': </dev/tcp/127.0.0.1/%d'; sleep 1; translate\n"
+              .formatted(server.getLocalPort()));
+      restartWorker("worker-1", "new");
+
+      project.runNinja().expectSuccess();
+
+      assertThat(readOutputs()).hasSize(1);
+    }
   }
 
   @Test
@@ -187,6 +262,15 @@ class ToolchainIT {
 
     assertThat(project.runNinja("--detach", "--label", "late=yes").expectExitCode(5).stdout())
         .contains("no worker has said which versions");
+  }
+
+  private void writeScriptEdges(String script) throws IOException {
+    project.writeFile("wrapper.sh", script);
+    project.writeManifest(
+        IntStream.range(0, TASK_COUNT)
+            .mapToObj(
+                "build out%1$d: sh ../wrapper.sh\n  c = sh ../wrapper.sh > out%1$d\n"::formatted)
+            .collect(Collectors.joining()));
   }
 
   /** Applies to the client, and to the nodes that start later. */

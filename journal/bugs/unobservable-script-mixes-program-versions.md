@@ -1,0 +1,7 @@
+# Unobservable edges mix versions of a program that a script starts (open)
+
+- **Found by** the model that fixed [script-mixes-program-versions](script-mixes-program-versions.md), as what that fix leaves.
+- **How it shows:** As in that case, if the edges connect to a loopback socket or are unobservable for another reason.
+- **Cause:** The fix compares observations, and these results have none. A server such as sccache starts programs outside the sandbox, so no record of the task can name them.
+- **Not tried:** Running all such edges again on one machine. That would end the distribution of every build that uses sccache, also on uniform workers.
+- **Test:** `ToolchainIT#unobservableTasksUseOneVersionOfAProgramThatOnlyAScriptStarts` is expected to fail.

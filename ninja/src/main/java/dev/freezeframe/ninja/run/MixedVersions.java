@@ -1,0 +1,210 @@
+package dev.freezeframe.ninja.run;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.LocalTools;
+import dev.freezeframe.action.Observations;
+import dev.freezeframe.client.ClientException;
+import dev.freezeframe.client.toolchain.ToolchainClient;
+import dev.freezeframe.ninja.result.StagedResult;
+import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.protocol.EdgeRecord;
+import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.ToolchainSurvey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The programs and system files of which the results of one run have read several versions. The
+ * toolchains of its plan cover only the programs that the commands name.
+ *
+ * @param names as in {@code Toolchain.digests}
+ * @param reasonsByTask why each task that may have read the wrong version is not up to date
+ */
+record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask) {
+  /** Installed files, as opposed to the configuration, logs and temporary files of a machine. */
+  private static final Pattern INSTALLED_FILE =
+      Pattern.compile(
+          "/(usr|opt|nix|snap)/.*|.*/(s?bin|include|lib(32|64|exec)?|share)/.*"
+              + "|.*\\.(h|hh|hpp|hxx|inc|mod|a|o|so(\\.\\d+)*|jar|py|pl|pm|sh|mk|cmake)",
+          Pattern.DOTALL);
+
+  /** Each machine derives or updates these by itself. */
+  private static final Pattern VARIABLE_FILE =
+      Pattern.compile(
+          "/var/(?!tmp/).*|.*/\\.(cache|local/share)/.*|.*\\.(cache|jsa)", Pattern.DOTALL);
+
+  /**
+   * @param roots covers the paths that are not host paths
+   * @param pinnedNames those that an earlier run of the command has mixed
+   */
+  static MixedVersions findMixedVersions(
+      List<StagedResult> results,
+      BuildHistory history,
+      FileView roots,
+      FileView localFiles,
+      Set<String> pinnedNames,
+      ToolchainClient client)
+      throws IOException {
+    List<Observation> observations = listHostEntries(results, history, roots);
+    Map<String, List<Observation>> byPath = groupObservations(observations, Observation::getPath);
+    byPath.values().removeIf(answers -> !hasSeveralVersions(answers));
+    Map<String, List<Observation>> byProgram =
+        groupObservations(
+            observations.stream().filter(MixedVersions::mayBeInSearchPath).toList(),
+            observation ->
+                observation.getPath().substring(observation.getPath().lastIndexOf('/') + 1));
+    byProgram
+        .values()
+        .removeIf(answers -> groupObservations(answers, Observation::getPath).size() < 2);
+    byProgram.keySet().removeAll(pinnedNames);
+
+    List<String> candidates = new ArrayList<>(byProgram.keySet());
+    byPath.keySet().forEach(path -> candidates.add(LocalTools.ENTRY_PREFIX + path));
+    if (candidates.isEmpty()) {
+      return new MixedVersions(new TreeSet<>(), Map.of());
+    }
+    Optional<ToolchainSurvey> survey = findSurvey(client, candidates);
+    Set<ByteString> executedDigests =
+        observations.stream()
+            .filter(observation -> observation.getType() == Observation.Type.EXECUTABLE)
+            .map(Observation::getDetail)
+            .collect(Collectors.toSet());
+    Map<Observation, String> namesByRejected = new HashMap<>();
+    // Commands may also name two programs with one file name, as with a cross compiler.
+    byProgram.forEach(
+        (name, answers) -> {
+          if (survey.isEmpty()
+              || ToolchainClient.listVersions(survey.get(), name).stream()
+                      .filter(executedDigests::contains)
+                      .count()
+                  > 1) {
+            answers.forEach(answer -> namesByRejected.put(answer, name));
+          }
+        });
+    SortedSet<String> names = new TreeSet<>(namesByRejected.values());
+    for (Map.Entry<String, List<Observation>> file : byPath.entrySet()) {
+      String name = LocalTools.ENTRY_PREFIX + file.getKey();
+      boolean isPinned = pinnedNames.contains(name);
+      // If the workers agree, the file has changed over time. A change that recurs is the build's.
+      if (survey.isEmpty()
+          || ToolchainClient.listVersions(survey.get(), name).size() > 1
+          || (!isPinned && countPresentVersions(file.getValue()) > 1)) {
+        names.add(name);
+        for (Observation answer : file.getValue()) {
+          // The next run uses this machine's version if a worker has it.
+          if (isPinned || Observations.findDifference(List.of(answer), localFiles).isPresent()) {
+            namesByRejected.put(answer, name);
+          }
+        }
+      }
+    }
+    return new MixedVersions(names, explainReaders(results, history, namesByRejected));
+  }
+
+  /** Returns the distinct known answers about host paths other than directories. */
+  private static List<Observation> listHostEntries(
+      List<StagedResult> results, BuildHistory history, FileView roots) {
+    Set<Observation> observations = new HashSet<>();
+    List<String> skippedEdges = new ArrayList<>();
+    for (StagedResult staged : results) {
+      staged.observations().ifPresent(observations::addAll);
+      findSkippedRecord(staged, history)
+          .ifPresent(_ -> skippedEdges.add(staged.result().getTaskName()));
+    }
+    observations.addAll(history.collectObservations(skippedEdges));
+    return observations.stream()
+        .filter(observation -> observation.getKind() == Observation.Kind.ENTRY)
+        .filter(observation -> observation.getType() != Observation.Type.UNKNOWN)
+        .filter(observation -> observation.getType() != Observation.Type.DIRECTORY)
+        .filter(observation -> !roots.covers(observation.getPath()))
+        .toList();
+  }
+
+  private static Optional<EdgeRecord> findSkippedRecord(StagedResult staged, BuildHistory history) {
+    return history
+        .findRecord(staged.result().getTaskName())
+        .filter(record -> staged.result().getSkipped() && record.hasObservations());
+  }
+
+  /** {@code answers} are distinct and concern one path. */
+  private static boolean hasSeveralVersions(List<Observation> answers) {
+    if (answers.size() < 2) {
+      return false;
+    }
+    String path = answers.getFirst().getPath();
+    boolean isInstalled =
+        answers.stream()
+                .map(Observation::getType)
+                .anyMatch(
+                    type -> type == Observation.Type.EXECUTABLE || type == Observation.Type.SYMLINK)
+            || (INSTALLED_FILE.matcher(path).matches() && !VARIABLE_FILE.matcher(path).matches());
+    // Tools download files on demand into hidden directories, so their absence cannot be required.
+    boolean countsAbsence =
+        !path.contains("/.")
+            && answers.stream().anyMatch(answer -> answer.getType() == Observation.Type.ABSENT);
+    return isInstalled && countPresentVersions(answers) + (countsAbsence ? 1 : 0) > 1;
+  }
+
+  private static long countPresentVersions(List<Observation> answers) {
+    return answers.stream()
+        .filter(answer -> answer.getType() != Observation.Type.ABSENT)
+        .map(Observation::getDetail)
+        .distinct()
+        .count();
+  }
+
+  /** A link in {@code /etc/alternatives} only repeats the name of the one that leads to it. */
+  private static boolean mayBeInSearchPath(Observation observation) {
+    return observation.getType() == Observation.Type.EXECUTABLE
+        || (observation.getType() == Observation.Type.SYMLINK
+            && !observation.getPath().startsWith("/etc/alternatives/"));
+  }
+
+  private static Map<String, List<Observation>> groupObservations(
+      List<Observation> observations, Function<Observation, String> getKey) {
+    return observations.stream()
+        .collect(Collectors.groupingBy(getKey, HashMap::new, Collectors.toList()));
+  }
+
+  private static Optional<ToolchainSurvey> findSurvey(ToolchainClient client, List<String> names) {
+    try {
+      return Optional.of(client.surveyWorkers(names));
+    } catch (ClientException _) {
+      // The outputs are still written, and every candidate counts as mixed.
+      return Optional.empty();
+    }
+  }
+
+  private static Map<String, String> explainReaders(
+      List<StagedResult> results, BuildHistory history, Map<Observation, String> namesByRejected) {
+    Map<String, String> reasonsByTask = new HashMap<>();
+    if (namesByRejected.isEmpty()) {
+      return reasonsByTask;
+    }
+    for (StagedResult staged : results) {
+      staged
+          .observations()
+          .or(() -> findSkippedRecord(staged, history).map(history::listObservations))
+          .flatMap(read -> read.stream().filter(namesByRejected::containsKey).findFirst())
+          .map(namesByRejected::get)
+          .ifPresent(
+              name ->
+                  reasonsByTask.put(
+                      staged.result().getTaskName(),
+                      "another edge has used another version of " + name));
+    }
+    return reasonsByTask;
+  }
+}
