@@ -98,6 +98,8 @@ final class BackgroundMonitor {
     Duration deadline = executionTime.plus(succeeded ? GRACE_PERIOD : Duration.ZERO);
     if (succeeded && cleanExit.equals(shellExit) && files.hasPrivateResults()) {
       cleanExit = waitForRemainingJobs();
+    } else if (succeeded && files.hasBuildOutputs()) {
+      cleanExit = waitForBuildJobs();
     }
     while (true) {
       boolean closed = waitUntil(() -> files.findSavedFileWriter(listPids()).isEmpty(), deadline);
@@ -169,15 +171,41 @@ final class BackgroundMonitor {
         break;
       }
       if (executionTime.compareTo(deadline) >= 0) {
-        return new SandboxExit.OutputIncomplete(
-            ("the results may be incomplete, because the background processes %s still run %d s"
-                    + " after the command has exited; wait for them, or end each of them, as with"
-                    + " \"job & trap 'kill $!' EXIT\"")
-                .formatted(processes, JOB_TIMEOUT.toSeconds()));
+        return describeJobTimeout(processes);
       }
       previousUsage = usage;
     }
     return shellExit;
+  }
+
+  /**
+   * Waits for the jobs of a Ninja edge, but not until its servers are idle. Other edges can reach a
+   * server such as sccache, which would then write their outputs into the overlay of this one.
+   */
+  private SandboxExit waitForBuildJobs() throws IOException, InterruptedException {
+    if (!waitUntil(this::areJobsFinished, executionTime.plus(JOB_TIMEOUT))) {
+      return describeJobTimeout(describeProcesses(listPids()));
+    }
+    if (!sandbox.listRootPids().isEmpty()) {
+      files.log().appendNotice("ending the background processes " + describeProcesses(listPids()));
+    }
+    return shellExit;
+  }
+
+  /** A job that exits during the inspection can leave a child that is not among the roots. */
+  private boolean areJobsFinished() throws IOException {
+    List<Integer> rootPids = sandbox.listRootPids();
+    return rootPids.isEmpty()
+        || (BackgroundJobs.listUnfinishedJobs(rootPids).isEmpty()
+            && rootPids.equals(sandbox.listRootPids()));
+  }
+
+  private static SandboxExit describeJobTimeout(String processes) {
+    return new SandboxExit.OutputIncomplete(
+        ("the results may be incomplete, because the background processes %s still run %d s"
+                + " after the command has exited; wait for them, or end each of them, as with"
+                + " \"job & trap 'kill $!' EXIT\"")
+            .formatted(processes, JOB_TIMEOUT.toSeconds()));
   }
 
   /** Something other than the task may have the log open too. */

@@ -43,6 +43,11 @@ record OutputFiles(SandboxSpecification specification, Path workingDirectory, Lo
         && (!specification.outputs().isEmpty() || specification.sendsMessages());
   }
 
+  /** Returns whether the task is a Ninja edge. The tests of a build declare no outputs. */
+  boolean hasBuildOutputs() {
+    return savesUndeclaredFiles() && !specification.outputs().isEmpty();
+  }
+
   /** Returns a value that differs after any change to the outputs in the private directory. */
   Set<FileStatus> readOutputStatuses() {
     Set<FileStatus> statuses = new HashSet<>();

@@ -240,6 +240,33 @@ class BackgroundProcessTest {
     }
   }
 
+  @Test
+  void buildEdgeWaitsForItsRedirectedJobButNotForAServer() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      Path marker = directory.resolve("marker");
+      TestTask writer =
+          launchInOverlay(
+              fixture, "(sleep 1; echo >output; echo >'%s') >&- 2>&- &".formatted(marker));
+      TestTask endlessJob = launchInOverlay(fixture, "(sleep 600; echo >output) >&- 2>&- &");
+      TestTask busyServer =
+          launchInOverlay(
+              fixture,
+              """
+              python3 -c 'import socket, time
+              server = socket.create_server(("127.0.0.1", 0))
+              while True: sum(range(1000000)); time.sleep(0.01)' >/dev/null 2>&1 &
+              """);
+
+      writer.waitForOutput();
+      assertThat(marker).exists();
+      assertThat(busyServer.waitForOutput()).contains("ending the background processes");
+      assertThat(endlessJob.exit().get(5, TimeUnit.MINUTES))
+          .isInstanceOf(SandboxExit.OutputIncomplete.class)
+          .asString()
+          .contains("sleep 600", "still run 30 s after");
+    }
+  }
+
   /** Each job has the bound UDP socket {@code peer}, and writes the output after its statements. */
   private static List<TestTask> launchPythonJobs(LauncherFixture fixture, String... statements)
       throws Exception {
