@@ -157,7 +157,12 @@ class RunRoutesTest {
     assertThat(client.getDrainStatus(ApiCluster.MACHINE_ID))
         .isEqualTo(
             new DrainStatus(
-                ApiCluster.MACHINE_ID, DrainStatus.State.DRAINING, List.of(), 1, false));
+                ApiCluster.MACHINE_ID,
+                DrainStatus.State.DRAINING,
+                List.of(),
+                1,
+                List.of(run),
+                false));
     assertThat(client.undoDrain(ApiCluster.MACHINE_ID).state()).isEqualTo(DrainStatus.State.ACTIVE);
     assertRefused("no node is on machine", () -> client.startDrain("machine-2"));
   }

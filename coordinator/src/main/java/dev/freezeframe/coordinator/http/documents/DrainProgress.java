@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +21,15 @@ import java.util.stream.Stream;
 public record DrainProgress(MachineId machine, ClusterView cluster) {
   public DrainStatus describeDrain(List<RunView> runs, boolean hostsLeader) {
     List<DrainStatus.LiveTask> tasks = runs.stream().flatMap(this::listLiveTasks).toList();
-    int bundleCount = runs.stream().mapToInt(this::countBundles).sum();
+    int bundleCount = 0;
+    List<String> bundleRuns = new ArrayList<>();
+    for (RunView run : runs) {
+      int runBundleCount = countBundles(run);
+      bundleCount += runBundleCount;
+      if (runBundleCount > 0) {
+        bundleRuns.add(run.header().getId());
+      }
+    }
     DrainStatus.State state = DrainStatus.State.ACTIVE;
     if (cluster.drainedMachines().contains(machine)) {
       state =
@@ -28,7 +37,7 @@ public record DrainProgress(MachineId machine, ClusterView cluster) {
               ? DrainStatus.State.DRAINED
               : DrainStatus.State.DRAINING;
     }
-    return new DrainStatus(machine.value(), state, tasks, bundleCount, hostsLeader);
+    return new DrainStatus(machine.value(), state, tasks, bundleCount, bundleRuns, hostsLeader);
   }
 
   private int countBundles(RunView run) {

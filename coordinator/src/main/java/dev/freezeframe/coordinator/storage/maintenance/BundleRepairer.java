@@ -76,6 +76,7 @@ final class BundleRepairer {
             new ClusterView(
                 cluster.workers(), readableWorkers, cluster.drainedMachines(), cluster.runs()),
             auditor.getAudits(),
+            Set.copyOf(unresponsiveWorkers),
             transfers,
             round++);
     List<BundleReference> unhealthy = new ArrayList<>();

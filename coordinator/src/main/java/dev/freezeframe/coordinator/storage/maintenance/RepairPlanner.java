@@ -40,15 +40,23 @@ public final class RepairPlanner {
 
   private final ClusterView cluster;
   private final Map<WorkerId, PinAudit> audits;
+  private final Set<WorkerId> unresponsiveWorkers;
   private final List<WorkerAddress> targets;
   private final RepairTransfers transfers;
   private final long round;
 
   /**
    * Each {@code round} chooses other targets, so a worker that cannot store a copy blocks nothing.
+   * The {@code unresponsiveWorkers} have a session, so unlike other unreachable workers they are
+   * never fenced.
    */
   RepairPlanner(
-      ClusterView cluster, Map<WorkerId, PinAudit> audits, RepairTransfers transfers, long round) {
+      ClusterView cluster,
+      Map<WorkerId, PinAudit> audits,
+      Set<WorkerId> unresponsiveWorkers,
+      RepairTransfers transfers,
+      long round) {
+    this.unresponsiveWorkers = unresponsiveWorkers;
     this.transfers = transfers;
     this.cluster = cluster;
     this.audits = audits;
@@ -97,7 +105,13 @@ public final class RepairPlanner {
       return Optional.of(new RepairAction.UpdateHolders(survivors, absent));
     }
     List<Incarnation> lasting = listLastingHolders(saved);
-    Set<MachineId> machines = listMachines(lasting);
+    // A drain needs two reachable copies, so it would wait forever for an unresponsive holder.
+    boolean isDraining = saved.getHoldersList().stream().anyMatch(this::isDrained);
+    Set<MachineId> machines =
+        listMachines(
+            lasting.stream()
+                .filter(holder -> !isDraining || !unresponsiveWorkers.contains(WorkerId.of(holder)))
+                .toList());
     // A copy that awaits its audit counts only for as long as that audit can be expected.
     machines.addAll(
         listMachines(
@@ -164,9 +178,12 @@ public final class RepairPlanner {
   /** Returns the holders of intact copies on machines that are not drained. */
   private List<Incarnation> listLastingHolders(SavedBundle saved) {
     List<Incarnation> holders = selectHolders(saved, CopyState.INTACT);
-    holders.removeIf(
-        holder -> cluster.drainedMachines().contains(MachineId.of(getAddress(holder))));
+    holders.removeIf(this::isDrained);
     return holders;
+  }
+
+  private boolean isDrained(Incarnation holder) {
+    return cluster.drainedMachines().contains(MachineId.of(getAddress(holder)));
   }
 
   private List<Incarnation> selectHolders(SavedBundle saved, CopyState... states) {

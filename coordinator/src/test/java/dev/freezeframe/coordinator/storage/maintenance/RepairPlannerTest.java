@@ -173,6 +173,7 @@ class RepairPlannerTest {
     return new RepairPlanner(
         new ClusterView(workers, reachableWorkers, drainedMachines, List.of()),
         audits,
+        Set.of(),
         transfers,
         0);
   }

@@ -16,6 +16,7 @@ import dev.freezeframe.protocol.HoldersChanged;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.RunHeader;
@@ -54,10 +55,11 @@ class StorageMaintenanceTest {
   private final Set<WorkerId> reachableWorkers = new HashSet<>();
   private final Set<String> stalledWorkers = new HashSet<>();
   private final Set<String> cutOffWorkers = new HashSet<>();
+  private final Set<MachineId> drainedMachines = new HashSet<>();
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
   private final CompletableFuture<List<RunView>> unconfirmedRuns = new CompletableFuture<>();
-  private final RunView run = createRun();
+  private RunView run = createRun();
 
   @BeforeEach
   void startMaintenance() {
@@ -123,6 +125,33 @@ class StorageMaintenanceTest {
   }
 
   @Test
+  void drainMakesAFurtherCopyIfAnotherHolderAcceptsNoConnection() {
+    List<TaskState> tasks = new ArrayList<>();
+    for (TaskState task : run.tasks()) {
+      TaskState.Builder state = task.toBuilder();
+      state
+          .getCurrentBuilder()
+          .getResultBuilder()
+          .getSavedBuilder()
+          .addHolders(createIncarnation("c"));
+      tasks.add(state.build());
+    }
+    run = new RunView(run.header(), run.graph(), tasks, List.of());
+    cutOffWorkers.add("b");
+    // The periodic audit finds that b does not answer.
+    advanceSeconds(610);
+
+    drainedMachines.add(new MachineId("a"));
+    advanceSeconds(5);
+
+    assertThat(records)
+        .isNotEmpty()
+        .allMatch(
+            record ->
+                record.getHoldersChanged().getAddedList().equals(List.of(createIncarnation("d"))));
+  }
+
+  @Test
   void rebuildsNothingIfNoWorkerAnswersTheLeader() {
     cutOffWorkers.addAll(List.of("a", "b"));
     fenceWorker("c");
@@ -177,7 +206,7 @@ class StorageMaintenanceTest {
                       new ClusterView(
                           Map.copyOf(workers),
                           Set.copyOf(reachableWorkers),
-                          Set.of(),
+                          Set.copyOf(drainedMachines),
                           List.of(run.header())));
               case "getRun" -> completedFuture(run);
               case "takeUnconfirmedRuns" ->
