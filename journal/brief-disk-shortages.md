@@ -25,6 +25,10 @@ A filter for `fallocate` alone on every task was built, passed the tester's case
 - The kernel refuses `SECCOMP_MODE_STRICT`, and a second listener, under any filter.
 - `fallocate -l 1P`, which the kernel refused at once, discarded every attempt of the worker. Such sizes are now ignored.
 
+A counter of failed writes would make a filter unnecessary. On ext4 (Linux 7.3, a loop device of 200 MiB), every file in `/sys/fs/ext4`, `/proc/fs/ext4` and `/proc/fs/jbd2` was
+compared before and after a `fallocate`, a failed `write` and the deletion. Only `sra_exceeded_retry_limit` counts such failures, and only some. It rose in 12 of 20 combinations:
+never if `fallocate` had left no block, as in the tester's case, and never for writes of 100 bytes. So it was not used.
+
 These options were rejected by reasoning, and not built:
 
 - A higher threshold does not help, because `fallocate` takes any amount at once.

@@ -526,7 +526,11 @@ public final class PinnedBundles implements Closeable {
   private synchronized void compactLogIfDue() throws IOException {
     log.checkFile();
     if (log.needsRewrite()) {
-      compactLog();
+      try {
+        compactLog();
+      } finally {
+        store.getSpace().setRequiredRewriteBytes(log.needsRewrite() ? liveLogBytes : 0);
+      }
     } else if (log.getSizeBytes() - liveLogBytes >= MIN_COMPACTION_BYTES + liveLogBytes / 2) {
       try {
         compactLog();

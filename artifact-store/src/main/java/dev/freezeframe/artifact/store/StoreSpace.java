@@ -30,6 +30,8 @@ public final class StoreSpace {
   /** What has been claimed, but not yet allocated by the file system. */
   private final AtomicLong unallocatedBytes = new AtomicLong();
 
+  private volatile long requiredRewriteBytes;
+
   StoreSpace(BlobStore store, BlobIndex index, Path directory, long quotaBytes) {
     this.store = store;
     this.index = index;
@@ -60,6 +62,16 @@ public final class StoreSpace {
   /** Returns the free space that the cache leaves for the files of running tasks. */
   public long getHeadroomBytes() {
     return headroomBytes;
+  }
+
+  /** Returns the free space without which no pin can succeed, or 0. */
+  public long getRequiredRewriteBytes() {
+    return requiredRewriteBytes;
+  }
+
+  /** Records the size of a pin log that must be rewritten before the next pin, or 0. */
+  void setRequiredRewriteBytes(long sizeBytes) {
+    requiredRewriteBytes = sizeBytes;
   }
 
   /** Returns what the transfers in progress have yet to write. */

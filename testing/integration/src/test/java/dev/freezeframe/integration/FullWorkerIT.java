@@ -87,6 +87,41 @@ class FullWorkerIT {
     }
   }
 
+  /** The free space exceeds half the headroom, but no pin succeeds before the log is rewritten. */
+  @Test
+  void workerWithoutSpaceToRewriteItsPinLogCountsAsLowOnSpace() throws IOException {
+    try (TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2).start();
+        FaultyDisk disk = mountDisk(cluster)) {
+      TestWorkflow workflow = cluster.createWorkflow();
+      workflow
+          .addTask("split", "mkdir parts; head -c 30M /dev/urandom | split -b 60K - parts/")
+          .outputs("parts");
+      workflow.submit().waitUntilSucceeded();
+      cluster.killNode(FULL_WORKER);
+      CommandRunner.forProgram("sh", "-ec")
+          .run(
+              """
+              cd "$0"; rm -rf blobs/tmp/* attempts/*; sync -f .
+              fallocate -l $(($(stat -f -c '%a * %S' .) - (24 << 20))) filler
+              """,
+              disk.getMountPoint())
+          .expectSuccess();
+      cluster.start();
+
+      TestRun run = submitLinkTask(cluster);
+
+      waitUntil(
+          "the status names the shortage",
+          () ->
+              run.getTask("link")
+                  .path("waiting_detail")
+                  .asText()
+                  .contains("every other machine is low on disk space"));
+      disk.restoreFreeSpace();
+      run.waitUntilSucceeded();
+    }
+  }
+
   @Test
   void workerStartsWithoutFreeInodes() throws IOException {
     try (TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 1).start();

@@ -229,7 +229,8 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
 
   private void reportLowSpace(long freeBytes) {
     boolean isLow =
-        space.getFreeBytes() < space.getHeadroomBytes() / 2
+        space.getFreeBytes()
+                < Math.max(space.getHeadroomBytes() / 2, space.getRequiredRewriteBytes())
             || (minFileBytes > 0 && freeBytes < NEARLY_FULL_DISK_BYTES);
     if (isLow != lowOnSpace) {
       lowOnSpace = isLow;
