@@ -228,6 +228,28 @@ test("an edit is applied although an earlier restart has set a variable", async 
   runCommand("cancel", run);
 });
 
+test("an edit is applied although an earlier restart has set the same parts", async (context) => {
+  const session = await Session.open(context);
+  const workflow = "tasks:\n  only:\n    run: exit 1\n    env: {LEVEL: low, MODE: plain}\n";
+  fs.writeFileSync(session.workflow, workflow);
+  const { run } = runCommand("submit", session.workflow, "--paused");
+  const overrides = ["--command", "exit 2", "--env", "LEVEL=medium", "--env", "MODE=verbose"];
+  runCommand("restart", run, "only", ...overrides);
+  session.editWorkflow("exit 1", "exit 0");
+  session.editWorkflow("low", "high");
+  await session.sendStartRequest("attach", { run });
+  const { threadId } = await session.expectEvent("stopped", () =>
+    session.configurationDoneRequest(),
+  );
+
+  await session.restartFrameRequest({ frameId: threadId });
+
+  const task = runCommand("inspect", run, "only");
+  assert.deepEqual([task.command, task.env.LEVEL, task.env.MODE], ["exit 0", "high", "verbose"]);
+  assert.match(session.consoleText, /set the variable MODE to: verbose/);
+  runCommand("cancel", run);
+});
+
 test("a breakpoint that another window has deleted is installed again", async (context) => {
   const session = await Session.open(context);
   const { run } = runCommand("submit", session.workflow, "--paused");

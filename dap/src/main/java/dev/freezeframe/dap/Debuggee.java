@@ -41,7 +41,7 @@ final class Debuggee {
     this.attributes = attributes;
     threads = new TaskThreads(client, status.run(), source);
     breakpoints = new EditorBreakpoints(client, status.run(), source, !attributes.isSet("noDebug"));
-    stagedChanges = new StagedChanges(source);
+    stagedChanges = new StagedChanges(source, editor);
     scopes = new TaskScopes(client, status.run(), references, stagedChanges);
     evaluator =
         new ConsoleEvaluator(

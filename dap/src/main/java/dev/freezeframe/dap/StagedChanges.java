@@ -1,5 +1,7 @@
 package dev.freezeframe.dap;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.run.RunStatus;
@@ -11,13 +13,17 @@ import dev.freezeframe.workflow.TaskOutline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /** The changes that the next "Restart Frame" of each task applies. Thread-safe. */
 final class StagedChanges {
   private final WorkflowSource source;
+  private final EditorConnection editor;
   private final Map<String, String> commandsByTask = new HashMap<>();
   private final Map<String, Map<String, String>> environmentsByTask = new HashMap<>();
   private final Map<String, Path> sources = new HashMap<>();
@@ -32,7 +38,8 @@ final class StagedChanges {
     }
   }
 
-  StagedChanges(WorkflowSource source) {
+  StagedChanges(WorkflowSource source, EditorConnection editor) {
+    this.editor = editor;
     this.source = source;
   }
 
@@ -106,8 +113,8 @@ final class StagedChanges {
 
   /**
    * Returns the definition with which the saved one is compared. That of the run reveals an edit
-   * that preceded the session. An overridden part is taken from the file as of the session's start,
-   * because the comparison would otherwise undo the override.
+   * that preceded the session. An overridden part that nobody has edited in the file counts as
+   * applied, because the comparison would otherwise undo the override.
    */
   private Definition findAppliedDefinition(DebugSession session, String task, Definition saved) {
     if (appliedDefinitions.containsKey(task)) {
@@ -119,18 +126,40 @@ final class StagedChanges {
     String command = current.command();
     Map<String, String> environment = new HashMap<>(current.env());
     for (RunStatus.AppliedOverride override : session.getLatestStatus().overrides()) {
-      if (task.equals(override.task())) {
-        command = override.command() == null ? command : original.command();
-        if (override.env() != null) {
-          override
-              .env()
-              .keySet()
-              .forEach(
-                  name -> environment.compute(name, (_, _) -> original.environment().get(name)));
+      if (!task.equals(override.task())) {
+        continue;
+      }
+      if (isUnedited(saved.command(), original.command(), override.submittedCommand())) {
+        reportKeptOverride(task, "the command", command, saved.command());
+        command = saved.command();
+      }
+      Map<String, String> submitted = requireNonNullElse(override.submittedEnv(), Map.of());
+      for (String name : requireNonNullElse(override.env(), Map.<String, String>of()).keySet()) {
+        String savedValue = saved.environment().get(name);
+        if (isUnedited(savedValue, original.environment().get(name), submitted.get(name))) {
+          reportKeptOverride(task, "the variable " + name, environment.get(name), savedValue);
+          environment.compute(name, (_, _) -> savedValue);
         }
       }
     }
     return new Definition(command, environment);
+  }
+
+  private static boolean isUnedited(
+      @Nullable String saved, @Nullable String original, @Nullable String submitted) {
+    return Objects.equals(saved, original) && Objects.equals(saved, submitted);
+  }
+
+  /** An edit that was reverted before the session cannot be told from no edit. */
+  private void reportKeptOverride(
+      String task, String part, @Nullable String current, @Nullable String saved) {
+    if (!Objects.equals(current, saved)) {
+      editor.printLines(
+          List.of(
+              "An earlier restart of %s set %s to: %s".formatted(task, part, current),
+              "That stays unless you set another value. The workflow file has "
+                  + (saved == null ? "none." : "the submitted one.")));
+    }
   }
 
   private static Map<String, String> findChangedVariables(Definition applied, Definition saved) {

@@ -77,12 +77,19 @@ public record RunStatus(
       String message,
       String logTail) {}
 
-  /** What restarts have changed: the command or environment of a task, or one source file. */
+  /**
+   * What restarts have changed: the command or environment of a task, or one source file.
+   *
+   * @param submittedCommand what {@code command} has replaced
+   * @param submittedEnv the values that {@code env} has replaced
+   */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record AppliedOverride(
       @Nullable String task,
       @Nullable String command,
       @Nullable Map<String, String> env,
+      @Nullable String submittedCommand,
+      @Nullable Map<String, String> submittedEnv,
       @Nullable String source,
       @Nullable String sha256) {}
 

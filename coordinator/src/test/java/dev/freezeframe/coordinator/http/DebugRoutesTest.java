@@ -155,7 +155,8 @@ class DebugRoutesTest {
         .containsExactly(new RestartResult.SupersededAttempt("a", 1));
     assertThat(restarted.overrides())
         .containsExactly(
-            new RunStatus.AppliedOverride("a", "false", Map.of("LIBS", "-lm"), null, null));
+            new RunStatus.AppliedOverride(
+                "a", "false", Map.of("LIBS", "-lm"), "true", null, null, null));
   }
 
   @Test

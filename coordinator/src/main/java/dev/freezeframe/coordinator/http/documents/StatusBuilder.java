@@ -20,11 +20,13 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskOverride;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -207,22 +209,32 @@ public final class StatusBuilder {
 
   private List<RunStatus.AppliedOverride> listOverrides() {
     List<RunStatus.AppliedOverride> overrides =
-        new ArrayList<>(
-            listTasksWithDiagnostics(TaskState::hasOverride, StatusBuilder::describeOverride));
+        new ArrayList<>(listTasksWithDiagnostics(TaskState::hasOverride, this::describeOverride));
     for (FileEntry source : header.getSourceOverridesList()) {
       overrides.add(
           new RunStatus.AppliedOverride(
-              null, null, null, source.getPath(), Digests.toHex(RunDocuments.getDigest(source))));
+              null,
+              null,
+              null,
+              null,
+              null,
+              source.getPath(),
+              Digests.toHex(RunDocuments.getDigest(source))));
     }
     return overrides;
   }
 
-  private static RunStatus.AppliedOverride describeOverride(String name, TaskState state) {
+  private RunStatus.AppliedOverride describeOverride(String name, TaskState state) {
     TaskOverride override = state.getOverride();
+    TaskPlan plan = run.graph().getPlan().getTasks(run.graph().getTaskIndex(name));
+    Map<String, String> submittedEnvironment = new TreeMap<>(plan.getEnvironmentMap());
+    submittedEnvironment.keySet().retainAll(override.getEnvironmentMap().keySet());
     return new RunStatus.AppliedOverride(
         name,
         override.hasCommand() ? override.getCommand() : null,
         override.getEnvironmentCount() > 0 ? new TreeMap<>(override.getEnvironmentMap()) : null,
+        override.hasCommand() ? plan.getCommand() : null,
+        submittedEnvironment.isEmpty() ? null : submittedEnvironment,
         null,
         null);
   }
