@@ -14,7 +14,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - `restart --input d` omits a new local file below the source `d/sub` without a notice.
 - A restarted edge that finds a new output of an independent edge by a glob, or through a new link, is not ordered after that edge.
 - A cut-off receiver's timeouts advance if its sender has no worker yet, because a frozen task holds up its inputs. So they do while a debugger delays the sender's thaw.
-- After a single replica has been restored, IDs repeat, so an old log or cut backup may be served for a new attempt.
 - No AArch64 program has been paused.
 
 ## Could hang or refuse
@@ -27,6 +26,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - A pin log that is larger than the free space after a restart may block saves. The first start after an upgrade has no reserve file.
 - Memory has no complete budget for inbound channels or for concurrent saves of large trees on a worker.
 - A merged manifest drops the marks of dyndep dependencies (`PlanRevision`), so a later restart that reverses one may fail the run.
-- A second `attach` of gdb in one `exec` is sometimes refused.
+- A signal from outside an observed task, or the exit signal of a raw `clone`, may fail one of its calls with `EINTR` unnoticed.
 - An unreadable output blocks the upload from a second build directory in the same work tree.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.

@@ -110,6 +110,7 @@ final class MessageFetcher {
       ChannelState channel, long firstSequence, long messageCount) {
     MessagesRequest.Builder request =
         MessagesRequest.newBuilder()
+            .setOwnerNonce(cut.getAttempt(channel.sender()).getWorker().getNonce())
             .setRange(
                 LogRange.newBuilder()
                     .setSender(cut.run().getCurrentAttempt(channel.sender()))

@@ -102,7 +102,7 @@ final class PartFetcher {
       if (state.getPhase() == TaskState.Phase.ASSIGNED
           && !parts.containsKey(task)
           && !isAnsweredByOwner(state.getCurrent().getWorker())) {
-        builder.addAttempts(run.getCurrentAttempt(task));
+        addAttempt(builder, run, task);
       }
     }
     CutPartsRequest request = builder.build();
@@ -145,10 +145,16 @@ final class PartFetcher {
         workers
             .findAddress(state.getCurrent().getWorker())
             .map(owner -> requests.computeIfAbsent(owner, _ -> CutPartsRequest.newBuilder()))
-            .ifPresent(request -> request.addAttempts(run.getCurrentAttempt(task)));
+            .ifPresent(request -> addAttempt(request, run, task));
       }
     }
     return requests;
+  }
+
+  private static void addAttempt(CutPartsRequest.Builder request, RunView run, int task) {
+    request
+        .addAttempts(run.getCurrentAttempt(task))
+        .putOwnerNonces(task, run.tasks().get(task).getCurrent().getWorker().getNonce());
   }
 
   private void fetchWithPermit(WorkerAddress owner, CutPartsRequest request) {

@@ -54,6 +54,11 @@ final class BackupFile {
     }
   }
 
+  /** An unknown owner, on either side, matches any. */
+  boolean matchesOwner(long ownerNonce) {
+    return ownerNonce == 0 || entry.getOwnerNonce() == 0 || ownerNonce == entry.getOwnerNonce();
+  }
+
   /** Writes the next content of {@code input} to {@code path}, which is deleted on failure. */
   static BackupFile writeFile(Path path, PartBackup entry, LogReader input) throws IOException {
     BackupIndex.Builder index = BackupIndex.newBuilder().setEntry(entry);

@@ -5,6 +5,8 @@ import java.io.IOException;
 
 /** What the holder of cut backups needs from the rest of its worker. */
 public interface BackupHost {
+  long getIncarnationNonce();
+
   /** Returns the disk space that is free or can be freed. */
   long getAvailableBytes();
 

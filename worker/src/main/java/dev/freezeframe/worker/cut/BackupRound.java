@@ -51,12 +51,14 @@ final class BackupRound {
 
   private final RpcClient rpc;
   private final LogFiles logs;
+  private final long ownerNonce;
   private final Map<AttemptId, Source> sources = new HashMap<>();
   private final CutBackup.Builder entries = CutBackup.newBuilder();
   private volatile String lastFailure = "no peer answered";
   private volatile boolean hasUnreachablePeer;
 
-  BackupRound(RpcClient rpc, LogFiles logs) {
+  BackupRound(RpcClient rpc, LogFiles logs, long ownerNonce) {
+    this.ownerNonce = ownerNonce;
     this.rpc = rpc;
     this.logs = logs;
   }
@@ -70,7 +72,10 @@ final class BackupRound {
     }
     sources.put(endpoint.getAttempt(), new Source(endpoint, part.get()));
     PartBackup.Builder entry =
-        PartBackup.newBuilder().setAttempt(endpoint.getAttempt()).setEpoch(part.get().getEpoch());
+        PartBackup.newBuilder()
+            .setAttempt(endpoint.getAttempt())
+            .setEpoch(part.get().getEpoch())
+            .setOwnerNonce(ownerNonce);
     entries.addEntries(entry.setMaxBytes(part.get().getSerializedSize()).build());
     List<LogRange> ranges = endpoint.getUnconsumedRanges();
     if (!ranges.isEmpty()) {

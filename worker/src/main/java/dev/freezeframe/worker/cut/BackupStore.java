@@ -87,6 +87,7 @@ final class BackupStore {
       }
       if (file == null
           || file.isDamaged()
+          || !file.matchesOwner(entry.getOwnerNonce())
           || file.getEntry().getEpoch() != entry.getEpoch()
           || !entry.getRangesList().stream().allMatch(file::containsRange)) {
         missing.addEntries(entry);
@@ -101,7 +102,9 @@ final class BackupStore {
     for (PartBackup entry : request.getEntriesList()) {
       requestBytes += entry.getMaxBytes();
       BackupFile previous = files.get(new Key(entry));
-      if (previous != null && previous.getEntry().getEpoch() < entry.getEpoch()) {
+      if (previous != null
+          && (previous.getEntry().getEpoch() < entry.getEpoch()
+              || !previous.matchesOwner(entry.getOwnerNonce()))) {
         removeFile(previous);
       }
     }
@@ -117,9 +120,9 @@ final class BackupStore {
     }
   }
 
-  Optional<CutPart> findPart(AttemptId attempt, long epoch) {
+  Optional<CutPart> findPart(AttemptId attempt, long epoch, long ownerNonce) {
     BackupFile file = files.get(new Key(attempt, true));
-    if (file == null || file.getEntry().getEpoch() != epoch) {
+    if (file == null || file.getEntry().getEpoch() != epoch || !file.matchesOwner(ownerNonce)) {
       return Optional.empty();
     }
     try {
@@ -134,9 +137,9 @@ final class BackupStore {
   }
 
   /** Opens the backup of a log at the first message of {@code range}. */
-  LogReader openRange(LogRange range) throws IOException {
+  LogReader openRange(LogRange range, long ownerNonce) throws IOException {
     BackupFile file = files.get(new Key(range.getSender(), false));
-    if (file == null || !file.containsRange(range)) {
+    if (file == null || !file.matchesOwner(ownerNonce) || !file.containsRange(range)) {
       throw new RpcException(RpcErrorCode.NOT_FOUND, "the worker has no copy of the messages");
     }
     return file.openRange(range);

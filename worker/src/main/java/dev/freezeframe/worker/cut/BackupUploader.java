@@ -54,6 +54,7 @@ final class BackupUploader implements AutoCloseable {
 
   private final RpcClient rpc;
   private final LogFiles logs;
+  private final long ownerNonce;
   private final Map<LocalAttempt, Backup> backups = new ConcurrentHashMap<>();
   private final Semaphore wakeups = new Semaphore(0);
 
@@ -70,7 +71,8 @@ final class BackupUploader implements AutoCloseable {
   /** Unknown until the leader has announced them. */
   private volatile Optional<List<WorkerAddress>> peers = Optional.empty();
 
-  BackupUploader(RpcClient rpc, LogFiles logs) {
+  BackupUploader(RpcClient rpc, LogFiles logs, long ownerNonce) {
+    this.ownerNonce = ownerNonce;
     this.rpc = rpc;
     this.logs = logs;
     loop.start();
@@ -162,7 +164,7 @@ final class BackupUploader implements AutoCloseable {
       Map<LocalAttempt, Backup> batch,
       List<WorkerAddress> knownPeers,
       Duration hedgeDelay) {
-    BackupRound round = new BackupRound(rpc, logs);
+    BackupRound round = new BackupRound(rpc, logs, ownerNonce);
     List<Backup> current = new ArrayList<>();
     batch.forEach(
         (attempt, backup) -> {

@@ -58,7 +58,10 @@ public final class CutService implements AutoCloseable {
       throws IOException {
     BackupStore backups = new BackupStore(backupDirectory, host);
     CutService service =
-        new CutService(logs, backups, new BackupUploader(transport.getRpcClient(), logs));
+        new CutService(
+            logs,
+            backups,
+            new BackupUploader(transport.getRpcClient(), logs, host.getIncarnationNonce()));
     RpcServer server = transport.getRpcServer();
     server.registerMethod(CutMethods.GET_PARTS, (_, request) -> service.getParts(request));
     server.registerStream(
@@ -126,7 +129,10 @@ public final class CutService implements AutoCloseable {
         ? attempt
             .flatMap(LocalAttempt::readRecordedPart)
             .filter(part -> part.getEpoch() == request.getEpoch())
-            .or(() -> backups.findPart(id, request.getEpoch()))
+            .or(
+                () ->
+                    backups.findPart(
+                        id, request.getEpoch(), request.getOwnerNoncesOrDefault(id.getTask(), 0)))
         : attempt.map(LocalAttempt::readLivePart);
   }
 
@@ -154,7 +160,7 @@ public final class CutService implements AutoCloseable {
     }
     LocalAttempt sender = attempts.get(range.getSender());
     return sender == null
-        ? backups.openRange(range)
+        ? backups.openRange(range, request.getOwnerNonce())
         : openLiveRange(logs, sender.getEndpoint(), range);
   }
 

@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class TaskLogs {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskLogs.class);
   private static final int PAGE_BYTES = 512 << 10;
+  private static final String ARCHIVE_SUFFIX = ".log";
 
   private final Path directory;
   private final BlobStore store;
@@ -48,6 +49,12 @@ final class TaskLogs {
 
   /** The archive IDs of the logs that this incarnation has failed to store. */
   private final Set<String> lostArchives = ConcurrentHashMap.newKeySet();
+
+  /**
+   * The pins that this incarnation found at its start. A single replica that was restored from a
+   * backup reuses attempt IDs, so none of them belongs to an attempt of this incarnation.
+   */
+  private final Set<String> inheritedArchives = ConcurrentHashMap.newKeySet();
 
   private TaskLogs(Path directory, BlobStore store, PinnedBundles pins, Incarnation incarnation) {
     this.directory = directory;
@@ -65,6 +72,10 @@ final class TaskLogs {
       markLostTail(file);
       logs.archiveLog(new TaskLog(file), /* archivesEmptyLog= */ true);
     }
+    pins.getInventory().getPinsList().stream()
+        .map(PinStatus::getBundleId)
+        .filter(bundleId -> bundleId.endsWith(ARCHIVE_SUFFIX))
+        .forEach(logs.inheritedArchives::add);
     return logs;
   }
 
@@ -85,6 +96,9 @@ final class TaskLogs {
   /** {@link #archiveLog} must follow. */
   TaskLog createLog(AttemptId attempt) {
     TaskLog log = new TaskLog(getLiveFile(attempt));
+    if (inheritedArchives.contains(getArchiveId(log.getFile()))) {
+      archiveLog(new TaskLog(log.getFile()), /* archivesEmptyLog= */ true);
+    }
     liveLogs.put(log.getFile(), log);
     return log;
   }
@@ -105,6 +119,7 @@ final class TaskLogs {
                 : writer.addContent(ByteString.EMPTY);
         writer.pinBundle(Bundle.newBuilder().setId(archiveId).addBlobs(digest).build());
         lostArchives.remove(archiveId);
+        inheritedArchives.remove(archiveId);
       }
     } catch (IOException e) {
       LOGGER
@@ -150,7 +165,9 @@ final class TaskLogs {
   /** Only the incarnation that ran an attempt knows that no archive means no output. */
   private TaskLogPage readArchivePage(String archiveId, TaskLogRequest request) throws IOException {
     List<Digest> archived = pins.listBlobs(archiveId);
-    if (!archived.isEmpty()) {
+    boolean isOfOtherAttempt =
+        request.getWriter().equals(incarnation) && inheritedArchives.contains(archiveId);
+    if (!archived.isEmpty() && !isOfOtherAttempt) {
       return readBlobPage(archived.getFirst(), request.getOffsetBytes());
     }
     if (lostArchives.contains(archiveId)) {
@@ -168,7 +185,7 @@ final class TaskLogs {
   }
 
   private static String getArchiveId(Path liveFile) {
-    return liveFile.getFileName() + ".log";
+    return liveFile.getFileName() + ARCHIVE_SUFFIX;
   }
 
   private TaskLogPage readBlobPage(Digest digest, long offsetBytes) throws IOException {

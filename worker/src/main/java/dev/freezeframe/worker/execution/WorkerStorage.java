@@ -39,6 +39,7 @@ import java.util.function.Consumer;
 
 /** One worker's blob store, connected to its peers and to the leader. */
 public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeable {
+  private final long incarnationNonce;
   private final StorageClient client;
   private final BlobStore store;
   private final PinnedBundles pins;
@@ -58,6 +59,7 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
   public WorkerStorage(
       Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
       throws IOException {
+    this.incarnationNonce = incarnation.getNonce();
     this.client = new StorageClient(transport.getRpcClient());
     this.leader = new LeaderClient(transport.getRpcClient());
     // Before the store needs space, because it deletes the files of earlier tasks.
@@ -143,6 +145,11 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
         return store.openBlob(log);
       }
     }
+  }
+
+  @Override
+  public long getIncarnationNonce() {
+    return incarnationNonce;
   }
 
   @Override

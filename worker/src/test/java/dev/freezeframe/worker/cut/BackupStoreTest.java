@@ -26,6 +26,7 @@ class BackupStoreTest {
   @TempDir Path directory;
   private final FakeBackupHost host = new FakeBackupHost();
   private BackupStore store;
+  private long ownerNonce = 1;
 
   @BeforeEach
   void openStore() throws IOException {
@@ -48,6 +49,30 @@ class BackupStoreTest {
     host.setEpoch("r-1", EPOCH + 1);
     store.deleteObsoleteFiles();
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void backupOfAnotherIncarnationWithTheSameAttemptIdIsReplacedAndNotServed() throws IOException {
+    storePart(createPart(0));
+    CutPart reused = createPart(0).toBuilder().clearEndpoint().build();
+
+    ownerNonce++;
+
+    assertThat(isReadable(createPart(0))).isFalse();
+    assertThat(store.findMissingEntries(describePart(reused)).getEntriesList()).hasSize(1);
+    storePart(reused);
+    assertThat(isReadable(reused)).isTrue();
+  }
+
+  @Test
+  void backupThatNamesNoOwnerIsServed() throws IOException {
+    ownerNonce = 0;
+    storePart(createPart(0));
+
+    openStore();
+    ownerNonce = 1;
+
+    assertThat(isReadable(createPart(0))).isTrue();
   }
 
   @Test
@@ -92,7 +117,7 @@ class BackupStoreTest {
       file.write('y');
     }
 
-    assertThat(store.findPart(part.getAttempt(), EPOCH).isPresent()).isFalse();
+    assertThat(store.findPart(part.getAttempt(), EPOCH, ownerNonce).isPresent()).isFalse();
     assertThat(store.findMissingEntries(describePart(part)).getEntriesList()).hasSize(1);
   }
 
@@ -119,19 +144,20 @@ class BackupStoreTest {
   }
 
   private boolean isReadable(CutPart part) {
-    return store.findPart(part.getAttempt(), EPOCH).filter(part::equals).isPresent();
+    return store.findPart(part.getAttempt(), EPOCH, ownerNonce).filter(part::equals).isPresent();
   }
 
   private void storePart(CutPart part) throws IOException {
     store.storeEntries(describePart(part), part.toByteString().newInput());
   }
 
-  private static CutBackup describePart(CutPart part) {
+  private CutBackup describePart(CutPart part) {
     return CutBackup.newBuilder()
         .addEntries(
             PartBackup.newBuilder()
                 .setAttempt(part.getAttempt())
                 .setEpoch(EPOCH)
+                .setOwnerNonce(ownerNonce)
                 .setMaxBytes(part.getSerializedSize()))
         .build();
   }

@@ -9,6 +9,11 @@ public final class FakeBackupHost implements BackupHost {
   volatile RunEpochs runEpochs = RunEpochs.getDefaultInstance();
 
   @Override
+  public long getIncarnationNonce() {
+    return 1;
+  }
+
+  @Override
   public long getAvailableBytes() {
     return availableBytes;
   }

@@ -70,6 +70,22 @@ class TaskLogsTest {
   }
 
   @Test
+  void doesNotServeTheLogOfAnEarlierAttemptWithTheSameId() throws IOException {
+    Files.writeString(logs.createLog(ATTEMPT).getFile(), "from before the restore");
+    stopLogs();
+    startLogs();
+    TaskLogRequest request =
+        TaskLogRequest.newBuilder().setAttempt(ATTEMPT).setWriter(incarnation).build();
+    assertThat(logs.readPage(request).getSizeBytes()).isZero();
+
+    logs.createLog(ATTEMPT);
+    stopLogs();
+    startLogs();
+
+    assertThat(logs.readPage(request).getSizeBytes()).isZero();
+  }
+
+  @Test
   void reportsALogThatALaterIncarnationLacksAsLost() throws IOException {
     assertThat(readPage(0).getSizeBytes()).isZero();
 
