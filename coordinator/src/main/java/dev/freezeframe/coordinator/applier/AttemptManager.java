@@ -248,10 +248,8 @@ public final class AttemptManager {
           run, List.of(task), AttemptState.SupersessionCause.RETRIED, cluster);
       return;
     }
-    FailurePolicy policy = run.getHeader().getFailurePolicy();
     boolean stopsRun =
-        policy == FailurePolicy.FAILURE_POLICY_STOP
-            || policy == FailurePolicy.FAILURE_POLICY_FREEZE;
+        RunManager.stopsOnFailure(run) && !InferredOrder.hasUncheckedFailure(run, task);
     if (stopsRun && RunStates.isRunning(run.getHeader())) {
       runs.finishRun(run, timeMs, "task " + task + " failed");
     } else if (stopsRun && !run.getHeader().getFailedStepTasksList().contains(task)) {

@@ -1,11 +1,13 @@
 package dev.freezeframe.coordinator.applier;
 
+import dev.freezeframe.action.PathIds;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskState;
 import java.util.ArrayList;
@@ -13,6 +15,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -21,15 +25,7 @@ import java.util.stream.IntStream;
  * its observations are still valid.
  */
 public final class InferredOrder {
-  /** The read path IDs of a result without observations, which every change matches. */
-  private static final List<Long> UNKNOWN_READS = List.of(ReadConflicts.computePathId("\0"));
-
   private InferredOrder() {}
-
-  /** Returns the ID that matches a change of any entry of {@code directory}. */
-  public static long computeListingId(String directory) {
-    return ReadConflicts.computePathId(directory + "/");
-  }
 
   /** Must precede the storing of a {@code result} that {@code task} has just produced. */
   static void recordUnknownReads(Run run, int task, AttemptResult result) {
@@ -37,7 +33,7 @@ public final class InferredOrder {
         run.getGraph().getPlan().getSettings().getOrdersUnobservedReads()
             && run.getTask(task).hasOverride();
     if (!result.hasObservations() && (ordersOverride || isSequential(run, task))) {
-      run.updateAttempt(task, attempt -> attempt.addAllReadPathIds(UNKNOWN_READS));
+      run.updateAttempt(task, attempt -> attempt.addAllReadPathIds(PathIds.UNKNOWN_READS));
     }
   }
 
@@ -99,6 +95,63 @@ public final class InferredOrder {
     }
   }
 
+  /**
+   * Checks each failure of a sequential task once all earlier ones have ended. The task executes
+   * again if it has not seen a change of theirs that concerns it.
+   *
+   * @return a task whose failure has thereby become final
+   */
+  static OptionalInt checkFailures(Run run, ClusterState cluster) {
+    OptionalInt confirmed = OptionalInt.empty();
+    for (int task :
+        run.getTasksWithDiagnostics().filter(other -> hasUncheckedFailure(run, other)).toArray()) {
+      BitSet blocked = run.getBlockedTasks();
+      int[] earlier =
+          IntStream.range(0, task)
+              .filter(other -> isSequential(run, other) && !blocked.get(other))
+              .toArray();
+      if (!IntStream.of(earlier).allMatch(other -> hasSucceeded(run, other))) {
+        break;
+      }
+      BitSet writers = findUnseenWriters(run, task, earlier);
+      run.updateAttempt(
+          task,
+          attempt ->
+              attempt.setResult(attempt.getResult().toBuilder().clearUncheckedReadPathIds()));
+      if (!writers.isEmpty()) {
+        Supersession.supersedeWithConsumers(
+            run, List.of(task), AttemptState.SupersessionCause.INPUTS_CHANGED, cluster);
+        addDependencies(run, task, writers, cluster);
+        break;
+      }
+      confirmed = confirmed.isPresent() ? confirmed : OptionalInt.of(task);
+    }
+    return confirmed;
+  }
+
+  static boolean hasUncheckedFailure(Run run, int task) {
+    return run.getTask(task).getPhase() == TaskState.Phase.FAILED
+        && run.getTask(task).getCurrent().getResult().getUncheckedReadPathIdsCount() > 0;
+  }
+
+  /** Returns the independent {@code candidates} with a change that concerns the failed task. */
+  private static BitSet findUnseenWriters(Run run, int failedTask, int[] candidates) {
+    Set<Long> pathIds =
+        Set.copyOf(run.getTask(failedTask).getCurrent().getResult().getUncheckedReadPathIdsList());
+    BitSet writers = new BitSet();
+    for (int candidate : candidates) {
+      if (listChangedPaths(run, candidate).stream()
+          .flatMap(path -> listMatchingIds(path).stream())
+          .anyMatch(pathIds::contains)) {
+        writers.set(candidate);
+      }
+    }
+    if (!writers.isEmpty()) {
+      writers.andNot(GraphChanges.findOrderedTasks(run.getGraph(), failedTask));
+    }
+    return writers;
+  }
+
   /** Removes those of {@code writers} that {@link #orderSequence} compares with {@code task}. */
   static void removeSequentialWriters(Run run, int task, BitSet writers) {
     if (isSequential(run, task)) {
@@ -114,7 +167,7 @@ public final class InferredOrder {
 
   private static boolean isUnobservedOverride(Run run, int task) {
     return !isSequential(run, task)
-        && run.getTask(task).getCurrent().getReadPathIdsList().equals(UNKNOWN_READS);
+        && run.getTask(task).getCurrent().getReadPathIdsList().equals(PathIds.UNKNOWN_READS);
   }
 
   /** Returns the succeeded {@code candidates} that have changed a path. */
@@ -127,7 +180,7 @@ public final class InferredOrder {
   }
 
   /** Each test creates the directories of its runner's logs, so those are left out. */
-  private static List<String> listChangedPaths(Run run, int task) {
+  static List<String> listChangedPaths(Run run, int task) {
     List<String> scratchGlobs =
         run.getGraph().getPlan().getSettings().getWorkspace().getScratchGlobsList();
     List<String> paths = new ArrayList<>();
@@ -145,10 +198,10 @@ public final class InferredOrder {
 
   /** Returns the read path IDs that a change of {@code path} concerns. */
   private static List<Long> listMatchingIds(String path) {
-    int separatorIndex = path.lastIndexOf('/');
-    String parent = separatorIndex < 0 ? "." : path.substring(0, separatorIndex);
     return List.of(
-        ReadConflicts.computePathId(path), computeListingId(parent), UNKNOWN_READS.getFirst());
+        PathIds.computePathId(path),
+        PathIds.computeParentListingId(path),
+        PathIds.UNKNOWN_READS.getFirst());
   }
 
   private static void addDependencies(Run run, int reader, BitSet writers, ClusterState cluster) {

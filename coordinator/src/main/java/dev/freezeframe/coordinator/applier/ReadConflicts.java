@@ -1,20 +1,18 @@
 package dev.freezeframe.coordinator.applier;
 
+import dev.freezeframe.action.PathIds;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.AddedInputs;
-import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskState;
-import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 
 /**
  * Orders a task with a restart's override after the independent writers of the paths that it has
@@ -22,12 +20,6 @@ import java.util.zip.CRC32C;
  */
 public final class ReadConflicts {
   private ReadConflicts() {}
-
-  public static long computePathId(String path) {
-    var checksum = new CRC32C();
-    checksum.update(path.getBytes(StandardCharsets.UTF_8));
-    return (long) path.hashCode() << Integer.SIZE | checksum.getValue();
-  }
 
   /** Compares {@code task}, which has just succeeded, with the others as a reader and a writer. */
   static void orderReadersAfterWriters(Run run, int task, ClusterState cluster) {
@@ -42,28 +34,26 @@ public final class ReadConflicts {
     if (pathIds.isEmpty() || InferredOrder.isSequential(run, reader)) {
       return;
     }
-    List<ArtifactInput> reads =
+    int[] concerningWriters =
         writers
             .filter(writer -> run.getTask(writer).getPhase() == TaskState.Phase.SUCCEEDED)
-            .boxed()
-            .flatMap(
+            .filter(
                 writer ->
-                    findWrittenPath(run.getTask(writer).getCurrent(), pathIds).stream()
-                        .map(
-                            path ->
-                                ArtifactInput.newBuilder()
-                                    .setProducer(writer)
-                                    .setPath(path)
-                                    .build()))
-            .toList();
-    if (reads.isEmpty()) {
+                    findWrittenPath(run.getTask(writer).getCurrent(), pathIds).isPresent()
+                        || hasChangedListing(run, writer, pathIds))
+            .toArray();
+    if (concerningWriters.length == 0) {
       return;
     }
     BitSet ordered = GraphChanges.findOrderedTasks(run.getGraph(), reader);
     AddedInputs.Builder added = AddedInputs.newBuilder();
-    reads.stream()
-        .filter(read -> !ordered.get(read.getProducer()))
-        .forEach(read -> added.addDependencies(read.getProducer()).addArtifactInputs(read));
+    for (int writer : concerningWriters) {
+      if (!ordered.get(writer)) {
+        added.addDependencies(writer);
+        findWrittenPath(run.getTask(writer).getCurrent(), pathIds)
+            .ifPresent(path -> added.addArtifactInputsBuilder().setProducer(writer).setPath(path));
+      }
+    }
     if (added.getDependenciesCount() > 0) {
       Supersession.invalidateView(run, reader, cluster);
       WriteConflicts.revokeOpposingOrder(run, reader, added.build());
@@ -71,11 +61,17 @@ public final class ReadConflicts {
     }
   }
 
+  private static boolean hasChangedListing(Run run, int writer, List<Long> pathIds) {
+    return InferredOrder.listChangedPaths(run, writer).stream()
+        .anyMatch(
+            path -> Collections.binarySearch(pathIds, PathIds.computeParentListingId(path)) >= 0);
+  }
+
   private static Optional<String> findWrittenPath(AttemptState writer, List<Long> pathIds) {
     return writer.getResult().getSaved().getBundle().getEntriesList().stream()
         .filter(entry -> !entry.hasDirectory())
         .map(FileEntry::getPath)
-        .filter(path -> Collections.binarySearch(pathIds, computePathId(path)) >= 0)
+        .filter(path -> Collections.binarySearch(pathIds, PathIds.computePathId(path)) >= 0)
         .findFirst();
   }
 }

@@ -28,6 +28,7 @@ import dev.freezeframe.protocol.WorkerState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** Applies the records that create, end and delete runs, and those that move their bundles. */
@@ -175,6 +176,12 @@ public final class RunManager {
 
   /** Ends a running run in which every task has finished or waits for a failed one. */
   public void finishIfDone(Run run, long timeMs) {
+    if (RunStates.isRunning(run.getHeader()) && run.hasFailures()) {
+      OptionalInt failedTask = InferredOrder.checkFailures(run, cluster);
+      if (failedTask.isPresent() && stopsOnFailure(run)) {
+        finishRun(run, timeMs, "task " + failedTask.getAsInt() + " failed");
+      }
+    }
     if (RunStates.isRunning(run.getHeader()) && run.hasFailures() && !run.hasUnblockedTasks()) {
       WriteConflicts.repeatFailedWriters(run, cluster);
     }
@@ -183,6 +190,12 @@ public final class RunManager {
         && (run.hasFailures() || (!run.getHeader().getConfirmsOutputs() && maySucceed(run)))) {
       finishRun(run, timeMs, "no task can make progress");
     }
+  }
+
+  static boolean stopsOnFailure(Run run) {
+    FailurePolicy policy = run.getHeader().getFailurePolicy();
+    return policy == FailurePolicy.FAILURE_POLICY_STOP
+        || policy == FailurePolicy.FAILURE_POLICY_FREEZE;
   }
 
   public void applyOutputsConfirmed(Run run, long supersessionCount, long timeMs) {

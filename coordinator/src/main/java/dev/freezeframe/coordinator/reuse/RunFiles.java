@@ -99,11 +99,6 @@ public final class RunFiles {
     return workspace.getBuildDirectory();
   }
 
-  /** Returns whether a task's change at the absolute {@code path} reaches its descendants. */
-  boolean isInWorkspace(String path) {
-    return submitted.covers(path);
-  }
-
   /** All dependencies of {@code task} must have succeeded. */
   FileView createView(int task) {
     return run.graph().hasSharedWorkspace()

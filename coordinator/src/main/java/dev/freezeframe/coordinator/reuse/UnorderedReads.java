@@ -1,7 +1,6 @@
 package dev.freezeframe.coordinator.reuse;
 
-import dev.freezeframe.coordinator.applier.InferredOrder;
-import dev.freezeframe.coordinator.applier.ReadConflicts;
+import dev.freezeframe.action.PathIds;
 import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
@@ -12,11 +11,9 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,28 +35,15 @@ final class UnorderedReads {
   }
 
   /**
-   * Returns the sorted IDs of the paths at which an earlier task's change concerns the stale result
-   * of the sequential {@code task}: what it has observed, and the directories above.
+   * Returns the sorted IDs of the paths at which a change concerns the stale result of {@code
+   * task}.
    */
-  static List<Long> computeSequentialPathIds(RunFiles files, int task) throws IOException {
+  static List<Long> computeReadPathIds(RunFiles files, int task) throws IOException {
     AttemptResult result =
         files.getRun().tasks().get(task).getRevalidation().getStale().getResult();
-    String buildDirectory = files.getBuildDirectory();
-    Set<Long> pathIds = new TreeSet<>();
-    for (Observation observation : files.loadObservations(result)) {
-      if (observation.getKind() == Observation.Kind.LISTING) {
-        pathIds.add(
-            InferredOrder.computeListingId(
-                NinjaPaths.unifyPath(buildDirectory, observation.getPath())));
-      }
-      for (Path prefix = Path.of(observation.getPath());
-          prefix != null && files.isInWorkspace(prefix.toString());
-          prefix = prefix.getParent()) {
-        pathIds.add(
-            ReadConflicts.computePathId(NinjaPaths.unifyPath(buildDirectory, prefix.toString())));
-      }
-    }
-    return List.copyOf(pathIds);
+    return PathIds.computeReadIds(
+        files.loadObservations(result),
+        files.getRun().graph().getPlan().getSettings().getWorkspace());
   }
 
   /** Returns the inputs that {@code task} needs for {@code observedPaths}. */

@@ -1,7 +1,6 @@
 package dev.freezeframe.coordinator.reuse;
 
 import dev.freezeframe.action.SourceReplacements;
-import dev.freezeframe.coordinator.applier.ReadConflicts;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AddedInputs;
@@ -49,16 +48,15 @@ public final class VerdictFinder {
         }
       }
       boolean checksReads = run.tasks().get(task).getRevalidation().getChecksReads();
-      if (checksReads && edge.getIsSequential()) {
-        verdict.addAllReadPathIds(UnorderedReads.computeSequentialPathIds(files, task));
-      } else if (checksReads) {
+      if (checksReads && !edge.getIsSequential()) {
         Set<String> observedPaths = UnorderedReads.loadObservedPaths(files, task);
         AddedInputs missing = UnorderedReads.findMissingInputs(run, task, observedPaths);
         if (missing.getDependenciesCount() > 0) {
           return verdict.setAddedInputs(missing).build();
         }
-        verdict.addAllReadPathIds(
-            observedPaths.stream().map(ReadConflicts::computePathId).sorted().toList());
+      }
+      if (checksReads) {
+        verdict.addAllReadPathIds(UnorderedReads.computeReadPathIds(files, task));
       }
       if (edge.hasExpansion()) {
         verdict.addAllAddedTasks(TaskExpander.expandTask(files, task, files.createBuildView(task)));

@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.PreviousResult;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.WorkflowSettings;
 import java.util.List;
 
 /**
@@ -26,7 +27,8 @@ public final class PlanRevision {
     }
     TaskPlan[] tasks = new TaskPlan[taskCount];
     for (int task = 0; task < indexes.length; task++) {
-      tasks[indexes[task]] = translateTask(revised.getTask(task), indexes);
+      tasks[indexes[task]] =
+          translateTask(revised.getTask(task), indexes, revised.getPlan().getSettings());
     }
     for (int task = 0; task < graph.getTaskCount(); task++) {
       if (!revised.hasTask(graph.getTaskName(task))) {
@@ -51,7 +53,7 @@ public final class PlanRevision {
             .equals(second.getPreviousResult().getObservations());
   }
 
-  private static TaskPlan translateTask(TaskPlan task, int[] indexes) {
+  private static TaskPlan translateTask(TaskPlan task, int[] indexes, WorkflowSettings settings) {
     TaskPlan.Builder translated =
         task.toBuilder()
             .clearDependencies()
@@ -60,6 +62,10 @@ public final class PlanRevision {
             .clearDyndepDependencies();
     task.getDependenciesList()
         .forEach(dependency -> translated.addDependencies(indexes[dependency]));
+    if (settings.getMergesDyndepDependencies()) {
+      task.getDyndepDependenciesList()
+          .forEach(dependency -> translated.addDyndepDependencies(indexes[dependency]));
+    }
     task.getNeedsList().forEach(needed -> translated.addNeeds(indexes[needed]));
     translated
         .getArtifactInputsBuilderList()

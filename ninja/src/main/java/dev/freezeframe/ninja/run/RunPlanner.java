@@ -244,6 +244,7 @@ final class RunPlanner {
               .setName(workspace.getBuildDirectory())
               .setWorkspace(workspace)
               .setOrdersUnobservedReads(true)
+              .setMergesDyndepDependencies(true)
               .setMaxJobCount(options.maxJobCount());
           return plan;
         });
