@@ -13,3 +13,7 @@
   - Submitting the original before every execution: whether `ninja` would run an edge is known only after its ancestors, and a build counter would never advance.
   - Restoring only the patched files: an edge that checks a marker or its own stamp would skip the patch.
   - Writing the other results of the first run: they derive from the second patch.
+- **Corrected during the fix:**
+  - One mark of reversion for a whole edge let a second patch of its edited file pass, which random builds found. The mark is now by path.
+  - Failing only once for an edited file left a `copy_if_different` stale afterwards. That now happens only if the edge has read the same files (`#keptEditIsUsedOnlyIfItsPatchHasTheSameInputs`).
+  - A reversion emptied a clone or an extracted directory that it could not remove, which the edge then did not fill again (`#reversionKeepsACreatedDirectoryThatItCannotRemove`).

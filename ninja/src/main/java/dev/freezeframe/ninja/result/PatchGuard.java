@@ -12,6 +12,7 @@ import dev.freezeframe.ninja.state.PublishedVersions;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileChange;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.PatchRecord;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,6 +49,13 @@ final class PatchGuard {
   private final Map<String, Map<String, FileChange>> recordedChanges = new HashMap<>();
 
   private final Set<String> revertedEdges = new TreeSet<>();
+
+  /**
+   * The created directories that a reversion cannot remove. They keep all of their files, since an
+   * edge that finds such a directory may not extract or clone it again.
+   */
+  private final Set<String> keptDirectories = new TreeSet<>();
+
   private final Map<String, Boolean> unpatchedByPath = new HashMap<>();
   private final Set<String> repeatedPaths = new TreeSet<>();
   private final Map<String, SourceGuard.Objection> objections = new HashMap<>();
@@ -82,6 +90,16 @@ final class PatchGuard {
             });
     for (Execution execution : executions) {
       checkExecution(execution);
+    }
+    for (String edge : revertedEdges) {
+      for (FileChange change : records.getRecord(edge).getChangesList()) {
+        String path = change.getResult().getPath();
+        if (change.getResult().hasDirectory()
+            && change.getOriginal().getDeleted()
+            && hasUserFile(path)) {
+          keptDirectories.add(path);
+        }
+      }
     }
   }
 
@@ -245,20 +263,39 @@ final class PatchGuard {
       revertEdge(edge);
       return;
     }
-    // The next build can use the kept files only if no other output can derive from the new ones.
-    boolean hasOnlyStamps =
-        !hasFailed
-            && execution.staged().observations().isPresent()
-            && execution.record().getChangesList().stream()
-                .allMatch(
-                    change ->
-                        change.getIsPatch() || change.getResult().getFile().getSizeBytes() == 0);
+    boolean isDispensable = isDispensable(execution);
     editedPaths.addAll(uneditedPaths);
     for (String path : editedPaths) {
       objections.put(
           path,
-          hasOnlyStamps ? SourceGuard.Objection.REVERTED_EDIT : SourceGuard.Objection.PATCHED_EDIT);
+          isDispensable ? SourceGuard.Objection.REVERTED_EDIT : SourceGuard.Objection.PATCHED_EDIT);
     }
+  }
+
+  /**
+   * Returns whether the build is right without the patches of {@code execution}: it has read the
+   * same files of the build as the last one, and no other output can derive from its patches.
+   */
+  private boolean isDispensable(Execution execution) {
+    Optional<EdgeRecord> record =
+        history
+            .findRecord(execution.getEdge())
+            .filter(found -> found.hasObservations() && found.getExecutionReason().isEmpty());
+    Optional<List<Observation>> reads = execution.staged().observations();
+    if (record.isEmpty() || reads.isEmpty() || execution.staged().result().getFailed()) {
+      return false;
+    }
+    Set<Observation> currentReads = Set.copyOf(reads.get());
+    Set<String> readPaths =
+        currentReads.stream().map(Observation::getPath).collect(Collectors.toSet());
+    return history.listObservations(record.get()).stream()
+            .skip(record.get().getOutputObservationCount())
+            .filter(read -> submitted.view().covers(read.getPath()))
+            .filter(read -> readPaths.contains(read.getPath()))
+            .allMatch(currentReads::contains)
+        && execution.record().getChangesList().stream()
+            .allMatch(
+                change -> change.getIsPatch() || change.getResult().getFile().getSizeBytes() == 0);
   }
 
   /** Also reverts the other edges that have changed one of its files, which must run again too. */
@@ -293,10 +330,33 @@ final class PatchGuard {
             .anyMatch(change -> hasSameContent(change.getOriginal(), version));
   }
 
+  /** Returns whether {@code path} is or contains an edit, an added file or a Git repository. */
+  private boolean hasUserFile(String path) throws IOException {
+    FileEntry version = submitted.getVersion(path);
+    if (!version.hasDirectory()) {
+      return !version.getDeleted() && !isPublished(version);
+    }
+    for (FileEntry child : submitted.view().listEntries(path)) {
+      if (child.getPath().equals(".git") || hasUserFile(path + "/" + child.getPath())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isPublished(FileEntry version) {
+    return published.listEarlierVersions(version.getPath()).stream()
+        .anyMatch(earlier -> hasSameContent(earlier, version));
+  }
+
   private Map<String, FileChange> listRevertedChanges(String path) throws IOException {
     Map<String, FileChange> steps = new LinkedHashMap<>();
     traceChanges(path).entrySet().stream()
         .takeWhile(step -> revertedEdges.contains(step.getKey()))
+        .takeWhile(
+            step ->
+                !step.getValue().getOriginal().getDeleted()
+                    || !ResultRecorder.isWithinAny(path, keptDirectories))
         .forEachOrdered(step -> steps.put(step.getKey(), step.getValue()));
     return steps;
   }
@@ -350,9 +410,7 @@ final class PatchGuard {
     FileEntry version = submitted.getVersion(path);
     // Other edges may have appended to the file. The generator of the manifest replaces its files.
     return recorded.getIsPatch()
-        && (hasSameContent(recorded.getResult(), version)
-            || published.listEarlierVersions(path).stream()
-                .noneMatch(earlier -> hasSameContent(earlier, version)))
+        && (hasSameContent(recorded.getResult(), version) || !isPublished(version))
         && (detector.isAmongSources(path) || !recorded.getIsVendored());
   }
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An edge that {@code ninja} would not run neither discards an edit nor repeats a patch. */
@@ -492,6 +493,27 @@ class NinjaSourceEditsIT {
     assertThat(project.buildTargets()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, touch library/added", "git init -q library, true"})
+  void reversionKeepsACreatedDirectoryThatItCannotRemove(String command, String localChange)
+      throws IOException {
+    Path source = project.writeFile("source", "a");
+    project.writeManifest(
+        """
+        build patched: sh
+          c = touch patched; cd ..; test -d library || (mkdir library; touch library/file; %s); $
+              sed -i s/^/patched-/ source
+        """
+            .formatted(command));
+    project.buildTargets();
+    project.runScript(localChange);
+
+    project.buildTargets("--rebuild");
+
+    assertThat(source).hasContent("patched-a");
+    assertThat(project.directory().resolve("library/file")).exists();
+  }
+
   @Test
   void editOfAVendoredPatchIsNeitherRevertedNorPatched() throws IOException {
     Path source = project.writeFile("source", "a");
@@ -508,6 +530,25 @@ class NinjaSourceEditsIT {
     Files.delete(project.resolveOutput("copy"));
     project.buildTargets();
     assertThat(project.resolveOutput("copy")).hasContent("patched-a edited");
+  }
+
+  @Test
+  void keptEditIsUsedOnlyIfItsPatchHasTheSameInputs() throws IOException {
+    Path source = project.writeFile("source", "a");
+    project.writeFile("prefix", "1");
+    project.writeManifest(
+        "build stamp: sh\n  c = sed -i s/^/$$(cat ../prefix)-/ ../source && touch stamp\n");
+    project.buildTargets();
+    Files.writeString(source, "1-a edited");
+
+    project.runNinja("--rebuild").expectExitCode(1);
+    project.buildTargets();
+    project.writeFile("prefix", "2");
+    for (int buildCount = 0; buildCount < 3; buildCount++) {
+      expectConflict(source);
+    }
+
+    assertThat(source).hasContent("1-a edited");
   }
 
   @Test
