@@ -5,4 +5,4 @@
 - **Cause:** The task found F absent, and a rename counted as ignoring the earlier file.
 - **Fix:** What earlier builds have written is uploaded. For an excluded file or a credential, a rename after a test for the path is a conflict.
 - **Tests:** `NinjaRecordsIT#edgeFindsItsEarlierOutputBesideTheUploadedPaths` and `#publishedFileThatIsNotUploadedIsReplacedOnlyByATaskThatIgnoresIt`.
-- **Limit:** For an excluded, unedited output, `test -e F || cp T F` makes the calls of a plain `cp`, and replaces it.
+- **Remainder:** [guarded-copy-replaces-excluded-output](guarded-copy-replaces-excluded-output.md).

@@ -415,6 +415,7 @@ class NinjaRecordsIT {
   @CsvSource({
     "cp ../source ../dist/app, 0, 2",
     "test -e ../dist/app || (cp ../source new && mv new ../dist/app), 1, 1",
+    "test -e ../dist/app || cp ../source ../dist/app, 1, 1",
     "cat ../source >> ../dist/app, 1, 1",
     "test -e ../dist/app || cat ../source > ../dist/app, 1, 1"
   })

@@ -47,6 +47,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private final RootPaths rootPaths;
   private final DirectoryCopyUp copyUp;
   private final WorkingDirectoryCache workingDirectory = new WorkingDirectoryCache();
+  private final ExistenceTests existenceTests = new ExistenceTests();
   private final PurityMonitor purity = new PurityMonitor();
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
@@ -227,7 +228,8 @@ public final class AccessRecorder implements SystemCallHandler {
     if (accesses.size() >= MAX_ACCESS_COUNT) {
       throw new UnobservableException("it makes over " + MAX_ACCESS_COUNT + " distinct accesses");
     }
-    for (FileAccess access : CallDecoder.decodeCall(call, arguments)) {
+    for (FileAccess decoded : CallDecoder.decodeCall(call, arguments)) {
+      FileAccess access = existenceTests.classifyAccess(decoded, listener.getThreadId());
       if (accesses.putIfAbsent(access, FileAccess.Lookup.SKIPPED) == null) {
         purity.inspectAccess(access, arguments.root());
         mayHaveCreatedLink |=

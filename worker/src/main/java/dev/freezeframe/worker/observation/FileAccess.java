@@ -28,6 +28,8 @@ record FileAccess(Operation operation, String path, boolean followsLink, String 
     OVERWRITE,
     /** Follows the {@link #MODIFY} of an open that yields an empty file, or else fails. */
     START_EMPTY,
+    /** Replaces {@link #START_EMPTY} if another thread has inspected the path first. */
+    START_EMPTY_AFTER_TEST,
     CREATE_DIRECTORY,
     CREATE_LINK,
     /** Gives {@code operand} the name {@code path}. */

@@ -114,7 +114,7 @@ final class ObservationCollector {
     for (String path : resolution.getPaths()) {
       replacedFiles.addAccess(access.operation(), path);
       switch (access.operation()) {
-        case START_EMPTY -> {}
+        case START_EMPTY, START_EMPTY_AFTER_TEST -> {}
         case INSPECT -> addRead(path, ENTRY, lookup, resolution, /* readsContent= */ false);
         case READ, EXECUTE -> addRead(path, ENTRY, lookup, resolution, foundFile);
         case LIST -> addRead(path, LISTING, lookup, resolution, /* readsContent= */ false);

@@ -31,7 +31,7 @@ final class ReplacedFiles {
       case READ, EXECUTE -> readPaths.add(path);
       case READ_TREE -> readPaths.add(path + "/");
       case DELETE, START_EMPTY -> addReplacement(path);
-      case OVERWRITE, MOVE -> {
+      case OVERWRITE, MOVE, START_EMPTY_AFTER_TEST -> {
         // "test -e FILE || generate >FILE" would have kept an existing file.
         if (!inspectedPaths.contains(path) || files.selectView(path).findEntry(path).isPresent()) {
           addReplacement(path);
