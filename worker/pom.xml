@@ -26,6 +26,11 @@
       <groupId>dev.freezeframe</groupId>
       <artifactId>freezeframe-conditions</artifactId>
     </dependency>
+    <!-- Only for ninja.manifest: a dyndep file declares outputs, whose directories are created. -->
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-ninja</artifactId>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>

@@ -1,7 +1,9 @@
-# The directory of a dyndep file's output is not created (open)
+# The directory of a dyndep file's output was not created
 
 - **Found by** a model tester.
-- **How it shows:** After `CMAKE_Fortran_MODULE_DIRECTORY` has been deleted, every build fails until it is created again.
-- **Cause:** A worker creates only the directories of the outputs in the manifest.
-- **Fix left to try:** Pass the implicit outputs that `DyndepResolver` finds to the worker. No attempt has been made.
-- **Test:** `NinjaDyndepIT#directoryOfAnImplicitOutputIsCreated`, expected to fail.
+- **How it showed:** After `CMAKE_Fortran_MODULE_DIRECTORY` had been deleted, every build failed until it was created again.
+- **Cause:** A worker created only the directories of the outputs in the manifest.
+- **Fix:** It also reads the edge's dyndep file from its layers (`DyndepOutputs`), and so depends on `ninja.manifest` as the coordinator does. Passing the outputs from the leader would have
+  needed a new field in the replicated state, or I/O for each specification.
+- **Test:** `NinjaDyndepIT#directoryOfAnImplicitOutputIsCreated`.
+- **Cost:** Each such attempt parses its dyndep file.

@@ -51,7 +51,7 @@ class ImportRulesTest {
           artifact,    protocol files transport
           client,      protocol files action api workflow
           ninja,       protocol files action api workflow client
-          worker,      protocol files action transport artifact condition task
+          worker,      protocol files action transport artifact condition task ninja.manifest
           coordinator, protocol files action transport artifact condition api workflow web ninja.manifest
           """)
   void modulesDependOnlyOnLowerModules(String module, String lowerModules) {

@@ -3,7 +3,6 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.CommandResult;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
@@ -77,13 +76,16 @@ class NinjaDyndepIT {
   }
 
   @Test
-  @KnownIssue("dyndep-output-directory-not-created")
   void directoryOfAnImplicitOutputIsCreated() throws IOException {
     project.writeFile("build/a.dd", "ninja_dyndep_version = 1\nbuild a | modules/a.mod: dyndep\n");
     project.writeManifest("build a: sh || a.dd\n  c = touch modules/a.mod a\n  dyndep = a.dd\n");
 
     project.buildTargets();
 
+    assertThat(project.resolveOutput("modules/a.mod")).exists();
+    assertThat(project.buildTargets()).isEmpty();
+    project.runScript("rm -r build/modules");
+    assertThat(project.buildTargets()).containsExactly("a");
     assertThat(project.resolveOutput("modules/a.mod")).exists();
   }
 

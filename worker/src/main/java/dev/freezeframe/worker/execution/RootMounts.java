@@ -9,6 +9,7 @@ import dev.freezeframe.worker.observation.BuildScopes;
 import dev.freezeframe.worker.observation.ObservationScope;
 import dev.freezeframe.worker.observation.RootPaths;
 import dev.freezeframe.worker.overlay.BuildOverlay;
+import dev.freezeframe.worker.overlay.DyndepOutputs;
 import dev.freezeframe.worker.overlay.Layer;
 import dev.freezeframe.worker.overlay.LayerLayout;
 import dev.freezeframe.worker.overlay.LayerView;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The source and build directories of a Ninja build, mounted at their original paths. The outputs
@@ -43,6 +45,9 @@ final class RootMounts {
   private Optional<BuildOverlay> files = Optional.empty();
   private Set<Path> outputDirectories = Set.of();
 
+  /** Those that only the dyndep file declares. */
+  private List<String> implicitOutputs = List.of();
+
   RootMounts(AttemptId attempt, AttemptSpecification specification, WorkerStorage storage) {
     this.attempt = attempt;
     this.overlay = specification.getOverlay();
@@ -59,7 +64,12 @@ final class RootMounts {
               .getLayers()
               .acquireLayer(key, layout, () -> storage.getLeader().getLayer(attempt, key)));
     }
-    outputDirectories = BuildOverlay.listOutputDirectories(overlay, outputs, layers);
+    if (overlay.getEdge().hasDyndep()) {
+      implicitOutputs = DyndepOutputs.listImplicitOutputs(overlay, outputs, layers, createView());
+    }
+    outputDirectories =
+        BuildOverlay.listOutputDirectories(
+            overlay, Stream.concat(outputs.stream(), implicitOutputs.stream()).toList(), layers);
     Set<Path> directories = new HashSet<>(List.of(OVERLAY_WORK_DIRECTORY));
     outputDirectories.forEach(directory -> directories.add(UPPER_DIRECTORY.resolve(directory)));
     return directories;
@@ -105,8 +115,11 @@ final class RootMounts {
 
   ObservationScope createScope(AttemptSpecification specification) throws IOException {
     return BuildScopes.createScope(
-        specification,
-        new LayerView(layout, layers, storage.getLayerIndex(), storage.getDigests()));
+        specification.toBuilder().addAllOutputs(implicitOutputs).build(), createView());
+  }
+
+  private LayerView createView() throws IOException {
+    return new LayerView(layout, layers, storage.getLayerIndex(), storage.getDigests());
   }
 
   void releaseLayers() {
