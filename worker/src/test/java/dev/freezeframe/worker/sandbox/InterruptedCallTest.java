@@ -10,6 +10,9 @@ import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.ThreadStatus;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -367,6 +370,40 @@ class InterruptedCallTest {
 
     assertThat(task.waitForOutput()).isEmpty();
     assertThat(task.sandbox().findDisturbance().filter(Disturbance::affectsSuccess)).isEmpty();
+  }
+
+  /** This JVM is the worker, so its socket stands for that of the task API. */
+  @Test
+  void blockedReadOfATaskConnectionDoesNotDisturb(@TempDir Path directory) throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            """
+            until [ -e socket.ready ]; do sleep 0.02; done
+            exec python3 -c 'import _thread, socket, time
+            connection = socket.socket(socket.AF_UNIX)
+            connection.connect("socket")
+            def write_heartbeat():
+                while "unix_stream" not in open("/proc/self/wchan").read(): time.sleep(0.01)
+                open("heartbeat", "w").write("x")
+            _thread.start_new_thread(write_heartbeat, ())
+            connection.recv(1)'
+            """);
+    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      // The path of the task's directory is too long for a socket address.
+      Path link = Files.createSymbolicLink(directory.resolve("task"), task.directory());
+      server.bind(UnixDomainSocketAddress.of(link.resolve("socket")));
+      Files.createFile(task.directory().resolve("socket.ready"));
+      waitForHeartbeatOrExit(task, 1);
+
+      stopAndContinueReader(task);
+      server.accept().close();
+    }
+
+    assertThat(task.waitForOutput()).isEmpty();
+    // A very slow machine can make the stop long enough to disturb a possible clock reader.
+    assertThat(task.sandbox().findDisturbance().map(Disturbance::message).orElse(""))
+        .matches("|.*clock.*");
   }
 
   @Test
