@@ -3,6 +3,7 @@ package dev.freezeframe.transport;
 import com.google.protobuf.MessageLite;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** An ordered sequence of frames in each direction. All methods are thread-safe and never block. */
 public interface FrameConnection extends AutoCloseable {
@@ -51,6 +52,11 @@ public interface FrameConnection extends AutoCloseable {
 
   /** Returns whether it is open and has at most {@link #WRITABLE_LIMIT_BYTES} unsent bytes. */
   boolean isWritable();
+
+  /** Returns the {@link System#nanoTime} at which bytes, even of a partial frame, last arrived. */
+  default OptionalLong findLastReadNanos() {
+    return OptionalLong.empty();
+  }
 
   /** Closes the connection. Unsent frames may be lost. */
   @Override

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -41,17 +42,19 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   /** What a frame of removals takes from the budget, where any other paced frame takes 1. */
   private static final int REMOVAL_FRAME_COST = 16;
 
-  private static final class PendingFrame {
+  private final class PendingFrame {
     final DesiredState.Builder desired = DesiredState.newBuilder();
     final Map<Run, RunChanges> runs = new LinkedHashMap<>();
 
     RunChanges getChanges(Run run) {
-      return runs.computeIfAbsent(run, RunChanges::new);
+      return runs.computeIfAbsent(
+          run, _ -> new RunChanges(run, task -> isUpstreamDelayed.test(run, task)));
     }
   }
 
   private final ClusterState cluster;
   private final Sessions sessions;
+  private final BiPredicate<Run, Integer> isUpstreamDelayed;
   private final CoalescedAction flush;
   private final CoalescedAction budgetRefill;
   private final SequencedMap<WorkerSession, PendingFrame> pendingFrames = new LinkedHashMap<>();
@@ -65,7 +68,12 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   private int frameBudget;
 
   DesiredStatePublisher(
-      ClusterState cluster, Sessions sessions, ControlThread thread, int pacedFramesPerInterval) {
+      ClusterState cluster,
+      Sessions sessions,
+      ControlThread thread,
+      int pacedFramesPerInterval,
+      BiPredicate<Run, Integer> isUpstreamDelayed) {
+    this.isUpstreamDelayed = isUpstreamDelayed;
     this.cluster = cluster;
     this.sessions = sessions;
     this.frameBudget = pacedFramesPerInterval;
@@ -112,10 +120,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
                     .ifPresent(
                         session ->
                             getPendingFrame(session).getChanges(run).addAttempt(task, former)));
-    Placement.findPlacement(state)
-        .ifPresent(
-            current ->
-                changeWorker(current.worker(), run, changes -> changes.addAttempt(task, current)));
+    sendAssignment(run, task);
     // The end of a run supersedes every receiver, so none needs to learn about its senders.
     if (previous.getPhase() != state.getPhase() && !RunStates.isFinished(run.getHeader())) {
       changeAssignedWorker(run, task, changes -> changes.addInboundChannels(task));
@@ -129,6 +134,14 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
         changeAssignedWorker(run, sender, changes -> changes.addRestartedReceiver(sender, task));
       }
     }
+  }
+
+  /** Sends the task's assignment again, if it has one. */
+  void sendAssignment(Run run, int task) {
+    Placement.findPlacement(run.getTask(task))
+        .ifPresent(
+            current ->
+                changeWorker(current.worker(), run, changes -> changes.addAttempt(task, current)));
   }
 
   private void changeAssignedWorker(Run run, int task, Consumer<RunChanges> change) {

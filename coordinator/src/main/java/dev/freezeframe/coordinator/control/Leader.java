@@ -36,6 +36,7 @@ final class Leader {
 
   private final ClusterState cluster;
   private final TermThread thread;
+  private final DelayedReceivers delayedReceivers;
 
   Leader(
       long term,
@@ -60,7 +61,8 @@ final class Leader {
     submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
     scheduler = new Scheduler(cluster, proposals, sessions, thread, settings.fenceTimeout());
     var publisher =
-        new DesiredStatePublisher(cluster, sessions, thread, settings.pacedFramesPerInterval());
+        new DesiredStatePublisher(
+            cluster, sessions, thread, settings.pacedFramesPerInterval(), this::isUpstreamDelayed);
     leases =
         new Leases(
             cluster,
@@ -70,6 +72,9 @@ final class Leader {
             settings.fenceTimeout(),
             ports::confirmLeadership,
             publisher::sendLease);
+    delayedReceivers =
+        new DelayedReceivers(
+            thread, scheduler::createView, leases::isSilent, publisher::sendAssignment);
     var topology =
         new TopologyPlanner(
             cluster,
@@ -98,6 +103,7 @@ final class Leader {
             scheduler,
             leases,
             topology,
+            delayedReceivers,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
             new SuspensionExpiry(cluster, proposals, thread),
             new ManifestWaitExpiry(proposals, thread),
@@ -105,6 +111,10 @@ final class Leader {
         .forEach(cluster::addListener);
     List.of(publisher, leases, topology, scheduler, reports).forEach(sessions::addListener);
     proposals.propose(LogRecord.newBuilder().setLeaderStarted(LeaderStarted.getDefaultInstance()));
+  }
+
+  private boolean isUpstreamDelayed(Run run, int task) {
+    return delayedReceivers.isUpstreamDelayed(run, task);
   }
 
   private boolean isAnswerMissing(Run run, WorkerId worker) {

@@ -39,6 +39,7 @@ public final class Leases implements SessionListener, StateListener {
   private final BiConsumer<WorkerSession, LeaseRequest> grants;
   private final long fenceTimeoutNanos;
   private final long silenceTimeoutNanos;
+  private final long startNanos;
   private final CoalescedAction confirmation;
 
   /** When each live worker's lease was last extended, oldest first. */
@@ -73,6 +74,7 @@ public final class Leases implements SessionListener, StateListener {
     this.grants = grants;
     this.fenceTimeoutNanos = fenceTimeout.toNanos();
     this.silenceTimeoutNanos = fenceTimeoutNanos / 3;
+    this.startNanos = thread.getNanoTime();
     this.confirmation =
         new CoalescedAction(thread, CONFIRMATION_BATCH_DELAY, this::confirmRequests);
     cluster.getWorkers().keySet().forEach(this::onWorkerChanged);
@@ -124,6 +126,11 @@ public final class Leases implements SessionListener, StateListener {
     Long lastRequestNanos = requestNanos.get(worker);
     return lastRequestNanos != null
         && thread.getNanoTime() - lastRequestNanos < silenceTimeoutNanos;
+  }
+
+  /** Returns whether the worker is unreachable although it has had time to find this leader. */
+  public boolean isSilent(WorkerId worker) {
+    return !isReachable(worker) && thread.getNanoTime() - startNanos >= silenceTimeoutNanos;
   }
 
   public Set<WorkerId> getReachableWorkers() {

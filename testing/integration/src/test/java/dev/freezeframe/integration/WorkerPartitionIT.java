@@ -2,7 +2,6 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -58,7 +57,6 @@ class WorkerPartitionIT {
   }
 
   @Test
-  @KnownIssue("lost-sender-expires-receive-timeout")
   void receiveDoesNotTimeOutWhileItsSenderIsUnreachable() throws IOException {
     partitionWorkers(List.of("worker-1", "worker-2"), List.of("worker-1", "worker-2"));
     TaskProbe probe = cluster.createProbe();
@@ -81,6 +79,41 @@ class WorkerPartitionIT {
     HostNames.startResolvingNodes(cluster);
 
     run.waitUntilSucceeded();
+  }
+
+  @Test
+  void receiveThatAPartitionHoldsTruncatesNoOutput() throws IOException {
+    partitionWorkers(List.of("worker-1", "worker-2"), List.of("worker-1", "worker-2"));
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("sender", probe.createCommand("wait_for_gate end")).sendsTo("receiver");
+    workflow.writeSource(
+        "generate.py",
+        """
+        import freezeframe
+        task = freezeframe.connect()
+        for index in range(3):
+            print(index, flush=True)
+            try:
+                task.receive(timeout=0.2)
+            except TimeoutError:
+                pass
+        """);
+    workflow
+        .addTask("receiver", probe.createCommand("timeout 15 python3 generate.py | sort > rows"))
+        .inputs("generate.py")
+        .outputs("rows");
+    List.of("worker-3", "worker-4").forEach(cluster::terminateNode);
+    TestRun run = workflow.submit();
+    probe.waitForStart("sender");
+    probe.waitForStart("receiver");
+
+    HostNames.startResolvingNodes(cluster);
+
+    run.waitForTaskState("receiver", "succeeded");
+    probe.openGate("end");
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("rows")).isEqualToIgnoringNewLines("012");
   }
 
   /** The {@code targets} advertise host names that every node but the {@code sources} resolves. */

@@ -71,6 +71,16 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
+  public void setUpstreamDelayed(boolean delayed) {
+    attempt.endpoint.setUpstreamDelayed(delayed);
+  }
+
+  @Override
+  public long getFrozenSenderNanos() {
+    return attempt.endpoint.getFrozenSenderNanos();
+  }
+
+  @Override
   public boolean isPolling() {
     return attempt.endpoint.isPolling();
   }

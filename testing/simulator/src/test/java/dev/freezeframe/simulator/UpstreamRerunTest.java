@@ -6,7 +6,6 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskState;
@@ -97,7 +96,6 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  @KnownIssue("partition-truncates-stream")
   void receiveOutlastsAPartitionThatHasClosedNoConnection() {
     scenario.addTask(CONNECT, computeFor(1), sendTo(1), computeFor(10)).addReceivers(1);
     scenario.addTask(CONNECT, receiveWithin(3));
@@ -125,7 +123,6 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  @KnownIssue("rerun-receiver-times-out-while-lost-sender-waits")
   void rerunReceiverOutlastsTheAbsenceOfItsSendersOnlyWorker() {
     SimulatedWorker worker = List.copyOf(scenario.simulation.getWorkers()).getFirst();
     scenario
@@ -140,6 +137,52 @@ final class UpstreamRerunTest {
     scenario.finishRun();
 
     assertReceiverGetsTheMessage(1);
+  }
+
+  @Test
+  void receiverOutlastsTheAbsenceOfTheOnlyWorkerOfItsSendersProducer() {
+    SimulatedWorker worker = List.copyOf(scenario.simulation.getWorkers()).getFirst();
+    scenario
+        .addTask(computeFor(1))
+        .getRequirementsBuilder()
+        .putLabels(SimulatedWorker.ID_LABEL, worker.getId());
+    scenario.addTask(CONNECT, sendTo(2)).addDependencies(0).addReceivers(2);
+    scenario.addTask(CONNECT, receiveWithin(3));
+    scenario.startRun();
+
+    worker.getProcess().stall(Duration.ofSeconds(30));
+    scenario.finishRun();
+
+    assertReceiverGetsTheMessage(2);
+  }
+
+  @Test
+  void receiverOutlastsTheAbsenceOfTheOnlyWorkerOfASenderThatHasNotStarted() {
+    SimulatedWorker worker = List.copyOf(scenario.simulation.getWorkers()).getLast();
+    worker.getProcess().stall(Duration.ofSeconds(30));
+    scenario.simulation.runFor(Scenario.BEYOND_FENCE_TIMEOUT);
+    scenario
+        .addTask(CONNECT, sendTo(1))
+        .addReceivers(1)
+        .getRequirementsBuilder()
+        .putLabels(SimulatedWorker.ID_LABEL, worker.getId());
+    scenario.addTask(CONNECT, receiveWithin(3));
+    scenario.startRun();
+
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
+    assertReceiverGetsTheMessage(1);
+  }
+
+  @Test
+  void receiveTimesOutWhileItsSenderWaitsForAHealthyProducer() {
+    scenario.addTask(computeFor(10));
+    scenario.addTask(CONNECT, sendTo(2)).addDependencies(0).addReceivers(2);
+    scenario.addTask(CONNECT, receiveWithin(3));
+    scenario.startRun();
+
+    scenario.simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(scenario.getTask(2).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
   }
 
   private void restartFirstTask() {

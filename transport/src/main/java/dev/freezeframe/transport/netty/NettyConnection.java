@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
   private volatile boolean closing;
 
   private volatile Runnable sendListener = () -> {};
+  private volatile OptionalLong lastReadNanos = OptionalLong.empty();
 
   // Confined to the event loop.
   private @Nullable Channel channel;
@@ -121,6 +123,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
   }
 
   @Override
+  public OptionalLong findLastReadNanos() {
+    return writer == null || closing ? OptionalLong.empty() : lastReadNanos;
+  }
+
+  @Override
   public void close() {
     scheduleClose("connection closed locally");
   }
@@ -140,6 +147,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Fram
     } else if (!closing) {
       handler.onFrame(this, (byte[]) frame);
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    lastReadNanos = OptionalLong.of(System.nanoTime());
   }
 
   private void deliverBulkFrame(FrameBuffer frame) throws IOException {

@@ -7,6 +7,7 @@ import dev.freezeframe.transport.TrafficClass;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,12 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   public boolean isWritable() {
     NettyConnection connection = current;
     return connection != null && connection.isWritable();
+  }
+
+  @Override
+  public OptionalLong findLastReadNanos() {
+    NettyConnection connection = current;
+    return connection == null ? OptionalLong.empty() : connection.findLastReadNanos();
   }
 
   @Override

@@ -125,6 +125,9 @@ public final class Attempt {
             assignment, context, conditions, this::getConditionValues, this::postEvent);
     this.clock = new ExecutionClock(thread, context.getTickInterval());
     this.phases = new PhaseClock(thread);
+    if (assignment.getUpstreamDelayed()) {
+      ports.endpoint().setUpstreamDelayed(true);
+    }
     ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
   }
 
@@ -137,6 +140,9 @@ public final class Attempt {
     if (next.getUpstreamRerunCount() > assignment.getUpstreamRerunCount()) {
       timeoutStart = readTimeoutClock();
       ports.endpoint().restartReceiveTimeouts();
+    }
+    if (next.getUpstreamDelayed() != assignment.getUpstreamDelayed()) {
+      ports.endpoint().setUpstreamDelayed(next.getUpstreamDelayed());
     }
     assignment = next;
     breakpoints.releaseThrough(next.getReleasedHitOrdinal());

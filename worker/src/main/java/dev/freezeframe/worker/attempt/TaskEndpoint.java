@@ -67,13 +67,18 @@ public interface TaskEndpoint {
    */
   long getReceiveWaitNanos();
 
-  /** Returns the total time for which a pause has held a sender while this gate was open. */
+  /**
+   * Returns the total time for which a pause or a fault has held a sender while this gate was open.
+   */
   default long getFrozenSenderNanos() {
     return 0;
   }
 
   /** Gives each waiting receive its whole timeout again. */
   default void restartReceiveTimeouts() {}
+
+  /** Sets whether a task upstream waits for a worker after a fault, which holds the senders. */
+  default void setUpstreamDelayed(boolean delayed) {}
 
   /** Returns whether the last receive that returned had reached its timeout. */
   boolean isPolling();
@@ -105,7 +110,10 @@ public interface TaskEndpoint {
     /** Reports the first receive that has timed out. */
     default void onWaitExpired() {}
 
-    /** Reports a change in whether a call waits for the closed gate, or for a frozen sender. */
+    /**
+     * Reports a change in whether a call waits for the closed gate, or for a frozen or unreachable
+     * sender.
+     */
     default void onCallHeld(boolean held) {}
 
     /** Reports that a process has closed its connection before the reply to a call. */

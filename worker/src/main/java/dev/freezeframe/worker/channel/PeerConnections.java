@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Carries channel frames over the transport. A receiver's worker opens one connection to each
@@ -66,7 +67,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
 
   /** Keeps a connection to {@code worker} for a while, although no channel may need it. */
   synchronized void probeWorker(WorkerAddress worker) {
-    if (!worker.getWorker().equals(transport.getIdentity().nodeId())) {
+    if (!isLocal(worker)) {
       OutgoingConnection outgoing = connections.get(worker);
       if (outgoing == null || !outgoing.isUsed) {
         connections.computeIfAbsent(worker, OutgoingConnection::new).markIdle();
@@ -76,12 +77,39 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
 
   @Override
   public void sendPull(WorkerAddress worker, ChannelPull pull) {
-    if (worker.getWorker().equals(transport.getIdentity().nodeId())) {
+    if (isLocal(worker)) {
       loop.execute(() -> hub.handlePull(localOrigin, pull));
     } else {
       // The hub repeats its pulls when a connection opens.
       acquireConnection(worker).ifPresent(connection -> connection.send(pull));
     }
+  }
+
+  @Override
+  public void sendProbe(WorkerAddress worker, ChannelPull probe) {
+    if (isLocal(worker)) {
+      sendPull(worker, probe);
+    } else {
+      probeWorker(worker);
+      findConnection(worker).ifPresent(connection -> connection.send(probe));
+    }
+  }
+
+  @Override
+  public OptionalLong findLastReadNanos(WorkerAddress worker) {
+    return isLocal(worker)
+        ? OptionalLong.of(loop.getNanoTime())
+        : findConnection(worker)
+            .map(FrameConnection::findLastReadNanos)
+            .orElse(OptionalLong.empty());
+  }
+
+  private boolean isLocal(WorkerAddress worker) {
+    return worker.getWorker().equals(transport.getIdentity().nodeId());
+  }
+
+  private synchronized Optional<FrameConnection> findConnection(WorkerAddress worker) {
+    return Optional.ofNullable(connections.get(worker)).flatMap(outgoing -> outgoing.connection);
   }
 
   @Override

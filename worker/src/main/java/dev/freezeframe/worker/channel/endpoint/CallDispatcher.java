@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ final class CallDispatcher {
     long startTimeoutNanos;
     Hold hold = Hold.UNREPORTED;
 
+    /** When the timeout expired, if that is not reported yet. */
+    OptionalLong expiryNanos = OptionalLong.empty();
+
     Call(TaskConnection connection, Request request, Epoch startEpoch, long startTimeoutNanos) {
       this.connection = connection;
       this.request = request;
@@ -61,13 +65,14 @@ final class CallDispatcher {
   private final Stopwatch openTime;
   private final Stopwatch receiveWaitTime;
 
-  /** Runs while the gate is open and no sender is frozen. */
+  /** Runs while the gate is open and {@link #isSenderHeld} is false. */
   private final Stopwatch timeoutTime;
 
-  /** Runs while the gate is open and a sender is frozen, except in a step, which freezes all. */
+  /** Runs while the gate is open and {@link #isSenderHeld}, except in a step, which freezes all. */
   private final Stopwatch frozenSenderTime;
 
   private final FreezeNotices freezeNotices;
+  private final SenderReachability reachability;
 
   private final Set<TaskConnection> connections = new HashSet<>();
 
@@ -81,6 +86,7 @@ final class CallDispatcher {
   private boolean stepBlockReported;
   private boolean isPolling;
   private boolean callHeld;
+  private boolean upstreamDelayed;
   private boolean discarding;
   private boolean postponing;
   private OptionalLong timerDueNanos = OptionalLong.empty();
@@ -99,7 +105,10 @@ final class CallDispatcher {
     this.openTime = new Stopwatch(context::getNanoTime);
     this.timeoutTime = new Stopwatch(openTime::getElapsedNanos);
     this.frozenSenderTime = new Stopwatch(openTime::getElapsedNanos);
-    this.freezeNotices = new FreezeNotices(context, inbox.getFrozenSenders(), outbox);
+    this.reachability =
+        new SenderReachability(
+            context, inbox, this::isReceiving, this::excludeSilence, this::dispatchCalls);
+    this.freezeNotices = new FreezeNotices(context, this::findNearestSenderDistance, outbox);
     this.receiveWaitTime = new Stopwatch(openTime::getElapsedNanos);
   }
 
@@ -110,6 +119,7 @@ final class CallDispatcher {
     openTime.setRunning(true);
     freezeNotices.onGateOpened();
     inbox.getFrozenSenders().setGateOpen(true);
+    reachability.setEnabled(!gate.stepping());
     inbox.setEpoch(gate.epoch());
     dispatchCalls();
   }
@@ -119,20 +129,55 @@ final class CallDispatcher {
       gateState = GateState.CLOSED;
       openTime.setRunning(false);
       inbox.getFrozenSenders().setGateOpen(false);
+      reachability.setEnabled(false);
       freezeNotices.onGateClosed();
       reportHeldCalls();
+    }
+  }
+
+  /**
+   * Returns whether a sender is silent because of a pause or a fault, and not of its own accord.
+   */
+  private boolean isSenderHeld() {
+    return upstreamDelayed || findNearestSenderDistance().isPresent();
+  }
+
+  private OptionalInt findNearestSenderDistance() {
+    return reachability.isUnreachable()
+        ? OptionalInt.of(0)
+        : inbox.getFrozenSenders().findNearestDistance();
+  }
+
+  /** See {@link TaskEndpoint#setUpstreamDelayed}. */
+  void setUpstreamDelayed(boolean delayed) {
+    if (delayed != upstreamDelayed) {
+      upstreamDelayed = delayed;
+      dispatchCalls();
     }
   }
 
   private void reportHeldCalls() {
     boolean held =
         gateState == GateState.OPEN
-            ? receiveCount > 0 && !inbox.getFrozenSenders().isEmpty()
+            ? receiveCount > 0 && (isSenderHeld() || hasExpiredCall())
             : calls.values().stream().anyMatch(call -> call.request.isGated());
     if (held != callHeld) {
       callHeld = held;
       listener.onCallHeld(held);
     }
+  }
+
+  private boolean hasExpiredCall() {
+    for (Call call : calls.values()) {
+      if (call.expiryNanos.isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void stopMonitoring() {
+    reachability.setEnabled(false);
   }
 
   void suspendCalls() {
@@ -170,8 +215,8 @@ final class CallDispatcher {
 
   /** Executes every call that can complete now, oldest first. */
   void dispatchCalls() {
-    timeoutTime.setRunning(inbox.getFrozenSenders().isEmpty());
-    frozenSenderTime.setRunning(!inbox.getFrozenSenders().isEmpty() && !gate.stepping());
+    timeoutTime.setRunning(!isSenderHeld());
+    frozenSenderTime.setRunning(isSenderHeld() && !gate.stepping());
     freezeNotices.updateRelayedNotice();
     for (TaskConnection connection : List.copyOf(calls.keySet())) {
       // A listener that releases a safepoint at once has already dispatched the later calls.
@@ -339,21 +384,38 @@ final class CallDispatcher {
     if (receive.timeoutNanos().isPresent()) {
       long waitedNanos = timeoutTime.getElapsedNanos() - call.startTimeoutNanos;
       long remainingNanos = receive.timeoutNanos().getAsLong() - waitedNanos;
-      if (remainingNanos <= 0) {
+      if (remainingNanos > 0) {
+        call.expiryNanos = OptionalLong.empty();
+        if (!isSenderHeld()) {
+          armTimer(Math.min(remainingNanos, MAX_TIMER_NANOS));
+        }
+      } else if (gate.stepping()
+          ? receive.timeoutNanos().getAsLong() == 0
+          : tryConfirmExpiry(call)) {
         if (inbox.recordExpiredWait()) {
           listener.onWaitExpired();
         }
         return Reply.Status.TIMEOUT;
       }
-      if (inbox.getFrozenSenders().isEmpty()) {
-        armTimer(Math.min(remainingNanos, MAX_TIMER_NANOS));
-      }
     }
+    reachability.startMonitoring();
     if (gate.stepping() && !stepBlockReported) {
       stepBlockReported = true;
       listener.onStepBlocked(gate.epoch());
     }
     return null;
+  }
+
+  /** Returns whether the senders are known to have been able to send when the timeout expired. */
+  private boolean tryConfirmExpiry(Call call) {
+    if (isSenderHeld()) {
+      call.expiryNanos = OptionalLong.empty();
+      return false;
+    }
+    if (call.expiryNanos.isEmpty()) {
+      call.expiryNanos = OptionalLong.of(context.getNanoTime());
+    }
+    return reachability.tryConfirmAt(call.expiryNanos.getAsLong());
   }
 
   private @Nullable Reply executeSafepoint(Call call, String label) {
@@ -371,6 +433,10 @@ final class CallDispatcher {
   private void releaseSafepoint(Call call) {
     call.hold = Hold.RELEASED;
     dispatchCalls();
+  }
+
+  private void excludeSilence(long silenceNanos) {
+    excludeStall(timeoutTime.getElapsedNanos() - silenceNanos);
   }
 
   /** A stalled worker has not read the messages that arrived after {@code stallStartNanos}. */

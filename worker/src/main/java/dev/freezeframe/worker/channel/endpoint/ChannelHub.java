@@ -10,6 +10,7 @@ import dev.freezeframe.worker.channel.endpoint.PeerNetwork.PullOrigin;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /** Holds the endpoints of one worker and routes channel frames to them. Thread-safe. */
 public final class ChannelHub {
@@ -58,6 +59,10 @@ public final class ChannelHub {
       } else if (!pull.getCancelled()) {
         // The attempt is not prepared yet or is gone. Keeping the pull would leak it if it is gone.
         origin.sendData(PullAnswers.createUnavailable(pull));
+        if (!context.hasLease() && pull.hasSender()) {
+          // A restarted worker has lost the attempt, which the leader learns when it registers.
+          origin.sendData(PullAnswers.createFreezeNotice(pull, OptionalInt.of(0)));
+        }
       }
     }
   }
@@ -82,6 +87,8 @@ public final class ChannelHub {
       Endpoint receiver = endpoints.get(data.getReceiver());
       if (receiver != null) {
         receiver.getInbox().handleData(data, recordCount);
+      } else if (data.getSender().getRun().isEmpty()) {
+        context.probes.handleAnswer(data);
       }
     }
   }
@@ -90,6 +97,7 @@ public final class ChannelHub {
   public void handleConnected(WorkerAddress worker) {
     synchronized (context) {
       context.getPullers(worker).forEach(LogPuller::restartPull);
+      context.probes.repeatProbe(worker);
     }
   }
 }

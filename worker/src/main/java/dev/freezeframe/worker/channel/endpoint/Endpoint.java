@@ -257,6 +257,13 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
+  public void setUpstreamDelayed(boolean delayed) {
+    synchronized (context) {
+      dispatcher.setUpstreamDelayed(delayed);
+    }
+  }
+
+  @Override
   public boolean isPolling() {
     synchronized (context) {
       return dispatcher.isPolling();
@@ -344,6 +351,7 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   void destroy() {
+    dispatcher.stopMonitoring();
     markExited();
     outbox.releaseResources();
     cut = Optional.empty();

@@ -2,10 +2,12 @@ package dev.freezeframe.worker.channel.endpoint;
 
 import java.time.Duration;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 
 /**
  * Tells an attempt's receivers whether a pause holds it, or holds a task that it receives from,
- * directly or through others. A notice has the distance in channels to that task.
+ * directly or through others. A notice has the distance in channels to that task. An unreachable
+ * sender counts as such a task.
  *
  * <p>A relayed notice is withdrawn as soon as no sender is nearer to a frozen task than it claims,
  * so the tasks on a cycle do not keep each other's notices alive.
@@ -21,16 +23,16 @@ final class FreezeNotices {
   private static final int MAX_DISTANCE = 1024;
 
   private final WorkerContext context;
-  private final FrozenSenders frozenSenders;
+  private final Supplier<OptionalInt> nearestSenderDistance;
   private final Outbox outbox;
   private OptionalInt announcedDistance = OptionalInt.empty();
   private long gateOpeningCount;
   private boolean gateOpen;
   private boolean isHeldDown;
 
-  FreezeNotices(WorkerContext context, FrozenSenders frozenSenders, Outbox outbox) {
+  FreezeNotices(WorkerContext context, Supplier<OptionalInt> nearestSenderDistance, Outbox outbox) {
     this.context = context;
-    this.frozenSenders = frozenSenders;
+    this.nearestSenderDistance = nearestSenderDistance;
     this.outbox = outbox;
   }
 
@@ -58,7 +60,7 @@ final class FreezeNotices {
     if (!gateOpen) {
       return;
     }
-    int senderDistance = frozenSenders.findNearestDistance().orElse(MAX_DISTANCE);
+    int senderDistance = nearestSenderDistance.get().orElse(MAX_DISTANCE);
     if (announcedDistance.isEmpty()) {
       if (senderDistance < MAX_DISTANCE && !isHeldDown) {
         announceDistance(OptionalInt.of(senderDistance + 1));

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.InboundState;
+import dev.freezeframe.protocol.WorkerAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,6 +62,20 @@ final class Inbox {
 
   FrozenSenders getFrozenSenders() {
     return frozenSenders;
+  }
+
+  /** See {@link LogPuller#listRequiredWorkers}. */
+  Set<List<WorkerAddress>> listRequiredWorkers() {
+    Set<List<WorkerAddress>> required = new LinkedHashSet<>();
+    pullers.values().forEach(puller -> required.add(puller.listRequiredWorkers()));
+    required.remove(List.<WorkerAddress>of());
+    return required;
+  }
+
+  boolean hasUnassignedSender() {
+    return !stopped
+        && (pullers.size() < senderNames.size()
+            || pullers.values().stream().anyMatch(LogPuller::isSenderUnassigned));
   }
 
   void openChannels(Map<Integer, String> names) {

@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.SavedChannel;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -70,6 +71,22 @@ final class LogPuller {
 
   Optional<WorkerAddress> findLiveWorker() {
     return source.hasLive() ? Optional.of(source.getLive()) : Optional.empty();
+  }
+
+  /** Returns whether the sender has no worker, so that only the leader can end its silence. */
+  boolean isSenderUnassigned() {
+    return !source.hasLive() && !source.hasSaved();
+  }
+
+  /** Returns the workers of which one must be reachable for further messages to arrive, if any. */
+  List<WorkerAddress> listRequiredWorkers() {
+    if (state == State.STOPPED || isFetched()) {
+      return List.of();
+    }
+    if (source.hasLive()) {
+      return List.of(source.getLive());
+    }
+    return buffer.isEmpty() ? source.getSaved().getHoldersList() : List.of();
   }
 
   PrefetchBuffer getBuffer() {

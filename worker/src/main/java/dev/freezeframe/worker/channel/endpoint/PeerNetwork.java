@@ -3,6 +3,7 @@ package dev.freezeframe.worker.channel.endpoint;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.WorkerAddress;
+import java.util.OptionalLong;
 
 /**
  * Carries channel frames between workers, and from a worker to itself. No method blocks or calls
@@ -14,6 +15,16 @@ import dev.freezeframe.protocol.WorkerAddress;
 public interface PeerNetwork {
   /** Passes {@code pull} to {@link ChannelHub#handlePull} on {@code worker}. */
   void sendPull(WorkerAddress worker, ChannelPull pull);
+
+  /** Like {@link #sendPull}, but needs no {@link #releaseWorker}. See {@link PeerProbes}. */
+  default void sendProbe(WorkerAddress worker, ChannelPull probe) {
+    sendPull(worker, probe);
+  }
+
+  /** Returns when bytes last arrived from {@code worker}, even those of a partial frame. */
+  default OptionalLong findLastReadNanos(WorkerAddress worker) {
+    return OptionalLong.empty();
+  }
 
   /** Reports that no channel is read from {@code worker} any longer. */
   void releaseWorker(WorkerAddress worker);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** What the endpoints of one worker share. Its monitor is the lock of this package. */
@@ -16,15 +17,19 @@ final class WorkerContext {
   final PagePool pagePool = new PagePool();
   final PrefetchBudget prefetchBudget = new PrefetchBudget(this);
 
+  final PeerProbes probes = new PeerProbes(this);
+
   private final ControlThread timers;
   private final Map<WorkerAddress, Set<LogPuller>> pullersByWorker = new HashMap<>();
   private long leaseExpiryNanos;
+  private long leaseRenewalNanos;
 
   WorkerContext(ControlThread timers, PeerNetwork network, LogStorage storage) {
     this.timers = timers;
     this.network = network;
     this.storage = storage;
     this.leaseExpiryNanos = timers.getNanoTime();
+    this.leaseRenewalNanos = leaseExpiryNanos;
   }
 
   long getNanoTime() {
@@ -37,6 +42,14 @@ final class WorkerContext {
 
   void setLeaseExpiry(long expiryNanos) {
     leaseExpiryNanos = expiryNanos;
+    leaseRenewalNanos = getNanoTime();
+  }
+
+  /** Returns the time of the last renewal if a quarter of that lease has passed without another. */
+  OptionalLong findLeaderSilenceStartNanos() {
+    return getNanoTime() - leaseRenewalNanos > (leaseExpiryNanos - leaseRenewalNanos) / 4
+        ? OptionalLong.of(leaseRenewalNanos)
+        : OptionalLong.empty();
   }
 
   synchronized void runLocked(Runnable action) {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Hubs on virtual time, whose frames and disk operations wait until the test runs them. */
@@ -20,6 +21,9 @@ final class FakeCluster {
   final FakeLogStorage storage = new FakeLogStorage();
   final Set<WorkerAddress> unreachableWorkers = new HashSet<>();
   long transferredBytes;
+
+  /** Whether bytes arrive from each reachable worker all the time, so that no probe is needed. */
+  boolean hasBackgroundTraffic = true;
 
   private final Map<WorkerAddress, ChannelHub> hubs = new LinkedHashMap<>();
 
@@ -73,6 +77,13 @@ final class FakeCluster {
       if (!unreachableWorkers.contains(worker)) {
         frames.add(() -> getHub(worker).handlePull(this, pull));
       }
+    }
+
+    @Override
+    public OptionalLong findLastReadNanos(WorkerAddress worker) {
+      return hasBackgroundTraffic && !unreachableWorkers.contains(worker)
+          ? OptionalLong.of(thread.getNanoTime())
+          : OptionalLong.empty();
     }
 
     @Override

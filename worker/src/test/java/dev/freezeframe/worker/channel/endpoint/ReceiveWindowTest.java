@@ -42,11 +42,14 @@ class ReceiveWindowTest {
     }
     // The first pull is already pending, so this worker announces its backlog and gets the credit.
     cluster.unreachableWorkers.add(FakeCluster.getAddress(1));
-    assertThat(collector.receiveAvailable()).isEmpty();
+    collector.call(new Request.Receive(TaskLimits.MAX_BATCH_COUNT, OptionalLong.empty()));
+    cluster.runPendingEvents();
+    assertThat(collector.replies).isEmpty();
 
     cluster.advanceTime(Duration.ofSeconds(1));
+    cluster.runPendingEvents();
 
-    assertThat(collector.receiveAvailable()).hasSize(1);
+    assertThat(FakeTask.getPayloads(collector.replies.remove())).hasSize(1);
   }
 
   @Test

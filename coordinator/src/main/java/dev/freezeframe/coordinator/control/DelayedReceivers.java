@@ -1,0 +1,142 @@
+package dev.freezeframe.coordinator.control;
+
+import dev.freezeframe.coordinator.scheduler.SchedulingView;
+import dev.freezeframe.coordinator.state.Reachability;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.CoalescedAction;
+import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.protocol.WorkerId;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * The receivers that may wait for a task without a usable worker, so that their timeouts must not
+ * advance. That is a ready task that was lost or that no worker matches, or one whose dependency
+ * runs on a silent worker. A receiver's own worker detects a live sender that is unreachable.
+ */
+final class DelayedReceivers implements StateListener {
+  private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
+
+  private final Function<Run, SchedulingView> schedulingViews;
+  private final Predicate<WorkerId> isSilent;
+  private final ObjIntConsumer<Run> onChanged;
+  private final CoalescedAction immediateUpdate;
+  private final CoalescedAction periodicUpdate;
+
+  /** Has an entry for each unfinished run with channels. */
+  private final Map<Run, BitSet> receiversByRun = new LinkedHashMap<>();
+
+  DelayedReceivers(
+      ControlThread thread,
+      Function<Run, SchedulingView> schedulingViews,
+      Predicate<WorkerId> isSilent,
+      ObjIntConsumer<Run> onChanged) {
+    this.schedulingViews = schedulingViews;
+    this.isSilent = isSilent;
+    this.onChanged = onChanged;
+    this.immediateUpdate = new CoalescedAction(thread, this::updateRuns);
+    this.periodicUpdate = new CoalescedAction(thread, UPDATE_INTERVAL, this::updateRuns);
+  }
+
+  boolean isUpstreamDelayed(Run run, int task) {
+    BitSet receivers = receiversByRun.get(run);
+    return receivers != null && receivers.get(task);
+  }
+
+  @Override
+  public void onRunAdded(Run run) {
+    if (RunStates.isFinished(run.getHeader())) {
+      receiversByRun.remove(run);
+    } else if (run.getGraph().hasChannels()
+        && receiversByRun.putIfAbsent(run, new BitSet()) == null) {
+      immediateUpdate.request();
+    }
+  }
+
+  @Override
+  public void onHeaderChanged(Run run, RunHeader previous) {
+    onRunAdded(run);
+  }
+
+  @Override
+  public void onRunRemoved(Run run) {
+    receiversByRun.remove(run);
+  }
+
+  /** The receivers of a lost task start again at once, and may have short timeouts. */
+  @Override
+  public void onTaskChanged(Run run, int task, TaskState previous) {
+    if (receiversByRun.containsKey(run)
+        && previous.getPhase() != TaskState.Phase.PENDING
+        && run.getTask(task).getPhase() == TaskState.Phase.PENDING) {
+      immediateUpdate.request();
+    }
+  }
+
+  private void updateRuns() {
+    for (Map.Entry<Run, BitSet> entry : receiversByRun.entrySet()) {
+      Run run = entry.getKey();
+      BitSet changed = entry.setValue(findDelayedReceivers(run));
+      changed.xor(entry.getValue());
+      changed.stream().forEach(task -> onChanged.accept(run, task));
+      periodicUpdate.request();
+    }
+  }
+
+  private BitSet findDelayedReceivers(Run run) {
+    SchedulingView view = schedulingViews.apply(run);
+    IntStream roots =
+        IntStream.range(0, run.getGraph().getTaskCount())
+            .mapMulti(
+                (task, sink) -> {
+                  TaskState state = run.getTask(task);
+                  if (state.getPhase() == TaskState.Phase.ASSIGNED) {
+                    if (isSilent.test(WorkerId.of(state.getCurrent().getWorker()))) {
+                      Arrays.stream(run.getGraph().getDependents(task))
+                          .filter(next -> run.getTask(next).getPhase() == TaskState.Phase.PENDING)
+                          .forEach(sink);
+                    }
+                  } else if (lacksWorker(run, task, view)) {
+                    sink.accept(task);
+                  }
+                });
+    BitSet delayed = new BitSet();
+    Reachability.addReachableTasks(roots, run::listUnfinishedSuccessors, delayed);
+    BitSet receivers = new BitSet();
+    delayed.stream()
+        .forEach(task -> run.getGraph().getTask(task).getReceiversList().forEach(receivers::set));
+    return receivers;
+  }
+
+  /** A deferred task waits for other tasks, which may in turn wait for a timeout. */
+  private static boolean lacksWorker(Run run, int task, SchedulingView view) {
+    return run.isReady(task)
+        && !view.isDeferred().test(task)
+        && (wasLost(run.getTask(task))
+            || view.blockingReasons().get(run.getGraph().getRequirements(task))
+                == SchedulingView.BlockingReason.MATCHING_WORKER);
+  }
+
+  private static boolean wasLost(TaskState state) {
+    if (state.getEarlierCount() == 0) {
+      return false;
+    }
+    AttemptState last = state.getEarlierList().getLast();
+    return last.getSupersessionCause() == AttemptState.SupersessionCause.WORKER_LOST
+        || last.getSupersessionCause() == AttemptState.SupersessionCause.ARTIFACTS_LOST
+        || last.getResult().getTermination().getCause() == Termination.Cause.LOST;
+  }
+}
