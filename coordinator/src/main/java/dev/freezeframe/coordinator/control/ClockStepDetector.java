@@ -62,6 +62,12 @@ final class ClockStepDetector {
     return batch.setTimeMs(wallTimeMs).build();
   }
 
+  /** Returns {@code wallTimeMs} without a step that no proposed batch has recorded yet. */
+  long getLogTimeMs(long wallTimeMs) {
+    long monotonicMs = TimeUnit.NANOSECONDS.toMillis(clockNanos.getAsLong());
+    return lastProposal.map(proposal -> proposal.offsetMs() + monotonicMs).orElse(wallTimeMs);
+  }
+
   /**
    * After a replay, the previous leader's offset has only a lower bound, and a clock that is ahead
    * is indistinguishable from downtime.

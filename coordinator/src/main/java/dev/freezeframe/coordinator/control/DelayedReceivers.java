@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.coordinator.scheduler.EarlyReceivers;
 import dev.freezeframe.coordinator.scheduler.SchedulingView;
 import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
@@ -18,6 +19,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -26,10 +28,21 @@ import java.util.stream.IntStream;
  * The receivers that may wait for a task without a usable worker, so that their timeouts must not
  * advance. That is a ready task that was lost or that no worker matches, or one whose dependency
  * runs on a silent worker. A receiver's own worker detects a live sender that is unreachable.
+ * {@link EarlyReceivers} are included too.
  */
 final class DelayedReceivers implements StateListener {
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
 
+  private static final class TrackedRun {
+    final EarlyReceivers earlyReceivers;
+    BitSet receivers = new BitSet();
+
+    TrackedRun(Run run) {
+      earlyReceivers = new EarlyReceivers(run);
+    }
+  }
+
+  private final LongSupplier logTimeMs;
   private final Function<Run, SchedulingView> schedulingViews;
   private final Predicate<WorkerId> isSilent;
   private final ObjIntConsumer<Run> onChanged;
@@ -37,14 +50,16 @@ final class DelayedReceivers implements StateListener {
   private final CoalescedAction periodicUpdate;
 
   /** Has an entry for each unfinished run with channels. */
-  private final Map<Run, BitSet> receiversByRun = new LinkedHashMap<>();
+  private final Map<Run, TrackedRun> trackedRuns = new LinkedHashMap<>();
 
   DelayedReceivers(
       ControlThread thread,
+      LongSupplier logTimeMs,
       Function<Run, SchedulingView> schedulingViews,
       Predicate<WorkerId> isSilent,
       ObjIntConsumer<Run> onChanged) {
     this.schedulingViews = schedulingViews;
+    this.logTimeMs = logTimeMs;
     this.isSilent = isSilent;
     this.onChanged = onChanged;
     this.immediateUpdate = new CoalescedAction(thread, this::updateRuns);
@@ -52,16 +67,16 @@ final class DelayedReceivers implements StateListener {
   }
 
   boolean isUpstreamDelayed(Run run, int task) {
-    BitSet receivers = receiversByRun.get(run);
-    return receivers != null && receivers.get(task);
+    TrackedRun tracked = trackedRuns.get(run);
+    return tracked != null && tracked.receivers.get(task);
   }
 
   @Override
   public void onRunAdded(Run run) {
     if (RunStates.isFinished(run.getHeader())) {
-      receiversByRun.remove(run);
-    } else if (run.getGraph().hasChannels()
-        && receiversByRun.putIfAbsent(run, new BitSet()) == null) {
+      trackedRuns.remove(run);
+    } else if (run.getGraph().hasChannels() && !trackedRuns.containsKey(run)) {
+      trackedRuns.put(run, new TrackedRun(run));
       immediateUpdate.request();
     }
   }
@@ -73,13 +88,13 @@ final class DelayedReceivers implements StateListener {
 
   @Override
   public void onRunRemoved(Run run) {
-    receiversByRun.remove(run);
+    trackedRuns.remove(run);
   }
 
   /** The receivers of a lost task start again at once, and may have short timeouts. */
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
-    if (receiversByRun.containsKey(run)
+    if (trackedRuns.containsKey(run)
         && previous.getPhase() != TaskState.Phase.PENDING
         && run.getTask(task).getPhase() == TaskState.Phase.PENDING) {
       immediateUpdate.request();
@@ -87,17 +102,20 @@ final class DelayedReceivers implements StateListener {
   }
 
   private void updateRuns() {
-    for (Map.Entry<Run, BitSet> entry : receiversByRun.entrySet()) {
-      Run run = entry.getKey();
-      BitSet changed = entry.setValue(findDelayedReceivers(run));
-      changed.xor(entry.getValue());
-      changed.stream().forEach(task -> onChanged.accept(run, task));
-      periodicUpdate.request();
-    }
+    trackedRuns.forEach(
+        (run, tracked) -> {
+          SchedulingView view = schedulingViews.apply(run);
+          long nowMs = RunStates.getRunningTimeMs(run.getHeader(), logTimeMs.getAsLong());
+          BitSet changed = tracked.receivers;
+          tracked.receivers = findReceiversOfUnplacedTasks(run, view);
+          tracked.receivers.or(tracked.earlyReceivers.findReceivers(nowMs, view.isDeferred()));
+          changed.xor(tracked.receivers);
+          changed.stream().forEach(task -> onChanged.accept(run, task));
+          periodicUpdate.request();
+        });
   }
 
-  private BitSet findDelayedReceivers(Run run) {
-    SchedulingView view = schedulingViews.apply(run);
+  private BitSet findReceiversOfUnplacedTasks(Run run, SchedulingView view) {
     IntStream roots =
         IntStream.range(0, run.getGraph().getTaskCount())
             .mapMulti(

@@ -74,7 +74,11 @@ final class Leader {
             publisher::sendLease);
     delayedReceivers =
         new DelayedReceivers(
-            thread, scheduler::createView, leases::isSilent, publisher::sendAssignment);
+            thread,
+            () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()),
+            scheduler::createView,
+            leases::isSilent,
+            publisher::sendAssignment);
     var topology =
         new TopologyPlanner(
             cluster,

@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -209,9 +210,19 @@ final class PartitionResolver {
   }
 
   private boolean isPossible(Move move) {
-    return move.schedule().partitionRestartCounts.getOrDefault(move.task(), 0) < MAX_RESTART_COUNT
+    return countRestarts(move) < MAX_RESTART_COUNT
         && pool.hasUnimpairedAlternative(
             move.worker(), move.schedule().getRequirements(move.task()));
+  }
+
+  /**
+   * A partition usually affects a whole machine, so trying each of its workers once counts once.
+   */
+  private long countRestarts(Move move) {
+    List<WorkerId> workers =
+        move.schedule().partitionRestartWorkers.getOrDefault(move.task(), List.of());
+    long repetitionCount = workers.size() - workers.stream().distinct().count();
+    return repetitionCount + workers.stream().map(pool::getMachine).distinct().count();
   }
 
   /** Returns the worker of an attempt that may execute. */
@@ -236,7 +247,10 @@ final class PartitionResolver {
             () -> {
               isRestartInFlight = false;
               if (!move.getAttempt().equals(next.getKey())) {
-                move.schedule().partitionRestartCounts.merge(move.task(), 1, Integer::sum);
+                move.schedule()
+                    .partitionRestartWorkers
+                    .computeIfAbsent(move.task(), _ -> new ArrayList<>())
+                    .add(move.worker());
               }
               restartNextAttempt();
             });

@@ -42,8 +42,8 @@ final class RunSchedule {
   final OversizedCycles oversizedCycles;
   final ShortTasks shortTasks;
 
-  /** How often {@link PartitionResolver} has restarted each task. */
-  final Map<Integer, Integer> partitionRestartCounts = new HashMap<>();
+  /** The workers on which {@link PartitionResolver} has restarted each task, in order. */
+  final Map<Integer, List<WorkerId>> partitionRestartWorkers = new HashMap<>();
 
   /** The receivers that have been restarted to make room for a member of their own cycle. */
   final BitSet relocatedTasks = new BitSet();

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.UnreachablePeers;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerFrame;
@@ -107,6 +108,14 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
 
   void setLowDiskSpace(boolean isLow) {
     controller.setLowDiskSpace(isLow);
+  }
+
+  WorkerAddress getAddress() {
+    return registration.getAddress();
+  }
+
+  void setUnreachablePeers(UnreachablePeers peers) {
+    controller.setUnreachablePeers(peers);
   }
 
   /** Kills the tasks, as the kernel does when their worker ends. */

@@ -185,6 +185,51 @@ final class UpstreamRerunTest {
     assertThat(scenario.getTask(2).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
   }
 
+  /** The receiver is pending, live or finished at the restart. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 9, 15})
+  void receiverThatStartsLateKeepsItsDistanceToARerunProducer(int restartSeconds) {
+    scenario.addTask(computeFor(10));
+    scenario.addTask(CONNECT, sendTo(3)).addDependencies(0).addReceivers(3);
+    scenario.addTask(computeFor(8));
+    scenario.addTask(CONNECT, receiveWithin(4)).addDependencies(2);
+
+    restartFirstTaskAfter(restartSeconds);
+
+    assertReceiverGetsTheMessage(3);
+  }
+
+  @Test
+  void receiverThatStartsLateKeepsItsDistanceToARerunSender() {
+    scenario.addTask(CONNECT, computeFor(10), sendTo(2)).addReceivers(2);
+    scenario.addTask(computeFor(8));
+    scenario.addTask(CONNECT, receiveWithin(4)).addDependencies(1);
+
+    restartFirstTaskAfter(15);
+
+    assertReceiverGetsTheMessage(2);
+  }
+
+  @Test
+  void rerunOfACommonAncestorExtendsNoTimeout() {
+    scenario.addTask(computeFor(10));
+    scenario.addTask(CONNECT, computeFor(100)).addDependencies(0).addReceivers(3);
+    scenario.addTask(computeFor(1)).addDependencies(0);
+    scenario.addTask(CONNECT, receiveWithin(3)).addDependencies(2);
+    restartFirstTask();
+    scenario.waitUntil(() -> scenario.getTask(3).getPhase() == TaskState.Phase.ASSIGNED);
+
+    scenario.simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(scenario.getTask(3).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
+  }
+
+  private void restartFirstTaskAfter(int seconds) {
+    scenario.startRun();
+    scenario.simulation.runFor(Duration.ofSeconds(seconds));
+    scenario.executeCommand(Commands.createRestart(0));
+  }
+
   private void restartFirstTask() {
     scenario.startRun();
     scenario.simulation.runFor(Duration.ofSeconds(7));

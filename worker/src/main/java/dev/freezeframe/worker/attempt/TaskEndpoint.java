@@ -77,7 +77,7 @@ public interface TaskEndpoint {
   /** Gives each waiting receive its whole timeout again. */
   default void restartReceiveTimeouts() {}
 
-  /** Sets whether a task upstream waits for a worker after a fault, which holds the senders. */
+  /** Sets whether a task upstream lacks a worker or repeats work, which holds the senders. */
   default void setUpstreamDelayed(boolean delayed) {}
 
   /** Returns whether the last receive that returned had reached its timeout. */
