@@ -421,7 +421,8 @@ final class DeadlockResolver {
                     deferrable
                         .computeIfAbsent(
                             receiver.schedule(),
-                            schedule -> schedule.waitGraph.findDeferrableReceivers(_ -> true))
+                            schedule ->
+                                schedule.waitGraph.findDeferrableReceivers(_ -> true, _ -> true))
                         .get(receiver.task())));
   }
 

@@ -29,6 +29,9 @@ final class ReceiverDeferral {
   /** The senders that start first, and the receivers that wait for that. */
   private final BitSet contendingTasks = new BitSet();
 
+  /** The contending tasks whose start the receivers wait for. */
+  private final BitSet awaitedTasks = new BitSet();
+
   /** Views share the set, so it is only ever replaced. */
   private BitSet deferredTasks = new BitSet();
 
@@ -55,7 +58,8 @@ final class ReceiverDeferral {
         .filter(task -> allTasks.getFreeSlotCount(graph.getRequirements(task)) < 0)
         .forEach(contendingTasks::set);
     if (contendingTasks.stream().anyMatch(waitGraph::isReceiver)) {
-      deferredTasks = waitGraph.findDeferrableReceivers(contendingTasks::get);
+      awaitedTasks.or(contendingTasks);
+      deferredTasks = waitGraph.findDeferrableReceivers(awaitedTasks::get, contendingTasks::get);
     } else {
       contendingTasks.clear();
     }
@@ -72,11 +76,14 @@ final class ReceiverDeferral {
 
   void extendToAllTasks() {
     contendingTasks.set(0, run.getGraph().getTaskCount());
+    awaitedTasks.or(contendingTasks);
     updateDeferral();
   }
 
+  /** Defers the receivers among {@code tasks} until those that are ready now have started. */
   void extendToTasks(BitSet tasks) {
     contendingTasks.or(tasks);
+    tasks.stream().filter(run::isReady).forEach(awaitedTasks::set);
     updateDeferral();
   }
 
@@ -95,7 +102,7 @@ final class ReceiverDeferral {
   private void updateDeferral() {
     if (!RunStates.isFinished(run.getHeader())) {
       BitSet changed = (BitSet) deferredTasks.clone();
-      deferredTasks = waitGraph.findDeferrableReceivers(contendingTasks::get);
+      deferredTasks = waitGraph.findDeferrableReceivers(awaitedTasks::get, contendingTasks::get);
       changed.xor(deferredTasks);
       changed.stream().forEach(onChanged);
     }

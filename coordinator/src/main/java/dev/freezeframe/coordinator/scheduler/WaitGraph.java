@@ -43,14 +43,14 @@ final class WaitGraph {
 
   /**
    * Returns the receivers among {@code candidates} that are downstream of a failed task, or of a
-   * pending candidate which cannot in turn wait for them. Deferring their start therefore blocks no
-   * run.
+   * pending task among {@code awaitedTasks} which cannot in turn wait for them. Deferring their
+   * start therefore blocks no run.
    */
-  BitSet findDeferrableReceivers(IntPredicate candidates) {
+  BitSet findDeferrableReceivers(IntPredicate awaitedTasks, IntPredicate candidates) {
     int[] componentsByTask = getComponents();
     IntStream roots =
         IntStream.range(0, run.getGraph().getTaskCount())
-            .filter(candidates)
+            .filter(awaitedTasks)
             .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.PENDING);
     IntStream laterComponentEntries =
         findDownstreamTasks(roots).stream()
