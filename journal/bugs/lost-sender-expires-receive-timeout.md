@@ -1,9 +1,9 @@
-# The death of a sender's worker expires a `receive` (open)
+# The death of a sender's worker expired a `receive`
 
 - **Found by** a model tester.
-- **How it shows:** The call raises before the fence, and the run fails.
-- **Cause:** The timeout runs although the connection is known to be down.
+- **How it showed:** The call raised before the fence, and the run failed.
+- **Cause:** The timeout ran although the connection was known to be down.
 - **Tried and undone:** Letting such a call wait again. The case passed, but a model tester showed a worse bug
   (partition-blocks-receive-and-truncates-output): the longer wait was not counted as a delay, so `timeout 15 generate | sort` lost rows and succeeded.
-- **Left to try:** Treat a disconnected sender like a frozen one, which also counts the delay and stops the task's `timeout`.
-- **Test:** `WorkerPartitionIT#receiveDoesNotTimeOutWhileItsSenderIsUnreachable`, expected to fail.
+- **Fix:** That of [partition-truncates-stream](partition-truncates-stream.md). If the dead worker runs a producer of a pending sender, the leader holds the receiver.
+- **Test:** `WorkerPartitionIT#receiveDoesNotTimeOutWhileItsSenderIsUnreachable`

@@ -11,6 +11,7 @@ sender is nearer than that, and relays none for 200 ms, so a cycle does not keep
 **Rejected.** A relayed flag without a distance never ends on a cycle. Flooding the paused epoch needs no withdrawal, but misses a
 source whose worker learns of the resume late.
 
-**Not covered.** A sender that has no worker yet, because a frozen task holds up its inputs, has nobody to send a notice.
+**Not covered.** A sender that has no worker yet, because a frozen task holds up its inputs, has nobody to send a notice. See
+[coordinator-outage-expires-receive-timeout](coordinator-outage-expires-receive-timeout.md).
 
 **Test.** `HeldCallTest#frozenTimePassesThroughARelay`.

@@ -81,6 +81,11 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
+  public boolean hasUnconfirmedTimeout() {
+    return attempt.endpoint.hasUnconfirmedTimeout();
+  }
+
+  @Override
   public boolean isPolling() {
     return attempt.endpoint.isPolling();
   }

@@ -144,7 +144,8 @@ final class SimulatedAttempt implements TaskExecution {
   void terminate(Termination.Cause cause) {
     if (task.kill()) {
       simulation.events.writeTrace(this, "terminates with", cause);
-      history.succeeded = cause == Termination.Cause.SUCCESS;
+      // The result of a task that has given up on a held sender must not be committed.
+      history.succeeded = cause == Termination.Cause.SUCCESS && !endpoint.hasUnconfirmedTimeout();
       scheduleIo(
           () -> {
             sealLogs();

@@ -224,6 +224,28 @@ final class UpstreamRerunTest {
     assertThat(scenario.getTask(3).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
   }
 
+  @Test
+  void pollerThatGivesUpInAPartitionRunsAgainOnce() {
+    scenario.addTask(CONNECT, computeFor(2), sendTo(1), computeFor(30)).addReceivers(1);
+    scenario.addTask(
+        Stream.concat(
+                Stream.of(CONNECT),
+                Stream.of(1, 1, 1, 1)
+                    .flatMap(seconds -> Stream.of(receiveWithin(0), computeFor(seconds))))
+            .toArray(Instruction[]::new));
+    scenario.startRun();
+    SimulatedWorker senderWorker = scenario.getWorkerOf(0);
+
+    scenario.simulation.getWorkers().stream()
+        .filter(worker -> !worker.equals(senderWorker))
+        .forEach(
+            worker -> scenario.simulation.network.holdFrames(senderWorker.getId(), worker.getId()));
+    scenario.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(scenario.finishRun()).containsExactly(1, 2);
+    assertReceiverGetsTheMessage(1);
+  }
+
   private void restartFirstTaskAfter(int seconds) {
     scenario.startRun();
     scenario.simulation.runFor(Duration.ofSeconds(seconds));

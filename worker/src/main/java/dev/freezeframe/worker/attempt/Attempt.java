@@ -475,20 +475,26 @@ public final class Attempt {
     }
   }
 
-  /** Neither a success nor a failure counts if the messages of a disturbed sender led to it. */
+  /** Neither a success nor a failure counts if a disturbed or held sender may have led to it. */
   private Termination applyDisturbances(Termination reported) {
     if (reported.getCause() == Termination.Cause.DISTURBED) {
       return reported.toBuilder()
           .addAllHitBreakpointIds(breakpoints.getHitSafepointBreakpointIds())
           .build();
     }
-    return reported.getCause() != Termination.Cause.LOST
-            && ports.endpoint().hasConsumedDisturbedSender()
-        ? Termination.newBuilder()
-            .setCause(Termination.Cause.LOST)
-            .setMessage("it had received messages from an attempt that a stop has disturbed")
-            .build()
+    if (reported.getCause() == Termination.Cause.LOST) {
+      return reported;
+    }
+    if (ports.endpoint().hasConsumedDisturbedSender()) {
+      return createLoss("it had received messages from an attempt that a stop has disturbed");
+    }
+    return ports.endpoint().hasUnconfirmedTimeout()
+        ? createLoss("it had polled in vain while a sender was frozen, unreachable or delayed")
         : reported;
+  }
+
+  private static Termination createLoss(String message) {
+    return Termination.newBuilder().setCause(Termination.Cause.LOST).setMessage(message).build();
   }
 
   private void setTermination(Termination next) {

@@ -80,6 +80,13 @@ public interface TaskEndpoint {
   /** Sets whether a task upstream lacks a worker or repeats work, which holds the senders. */
   default void setUpstreamDelayed(boolean delayed) {}
 
+  /**
+   * Returns whether a poll has timed out while a sender was held, and nothing has arrived since.
+   */
+  default boolean hasUnconfirmedTimeout() {
+    return false;
+  }
+
   /** Returns whether the last receive that returned had reached its timeout. */
   boolean isPolling();
 

@@ -23,6 +23,9 @@ final class CallDispatcher {
 
   private static final long MIN_STALL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** The workers of a run do not pause and resume at the same instant. */
+  private static final long MAX_POLLED_HOLD_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final Duration POSTPONEMENT_INTERVAL = Duration.ofMillis(10);
 
   private enum GateState {
@@ -87,6 +90,12 @@ final class CallDispatcher {
   private boolean isPolling;
   private boolean callHeld;
   private boolean upstreamDelayed;
+  private boolean hasConfirmedTimeout;
+  private boolean hasUnconfirmedTimeout;
+
+  /** The value of {@link #frozenSenderTime} at the last message or confirmed timeout. */
+  private long confirmedHeldNanos;
+
   private boolean discarding;
   private boolean postponing;
   private OptionalLong timerDueNanos = OptionalLong.empty();
@@ -286,6 +295,10 @@ final class CallDispatcher {
     return receiveCount > 0;
   }
 
+  boolean hasUnconfirmedTimeout() {
+    return hasUnconfirmedTimeout;
+  }
+
   boolean isPolling() {
     return isPolling;
   }
@@ -335,6 +348,10 @@ final class CallDispatcher {
     if (reply != null) {
       if (call.request instanceof Request.Receive) {
         isPolling = reply == Reply.Status.TIMEOUT;
+        if (!isPolling) {
+          hasUnconfirmedTimeout = false;
+          confirmedHeldNanos = frozenSenderTime.getElapsedNanos();
+        }
       }
       removeCall(call.connection);
       call.connection.sendReply(reply);
@@ -389,9 +406,7 @@ final class CallDispatcher {
         if (!isSenderHeld()) {
           armTimer(Math.min(remainingNanos, MAX_TIMER_NANOS));
         }
-      } else if (gate.stepping()
-          ? receive.timeoutNanos().getAsLong() == 0
-          : tryConfirmExpiry(call)) {
+      } else if (tryExpireCall(call, receive.timeoutNanos().getAsLong() == 0)) {
         if (inbox.recordExpiredWait()) {
           listener.onWaitExpired();
         }
@@ -406,8 +421,21 @@ final class CallDispatcher {
     return null;
   }
 
-  /** Returns whether the senders are known to have been able to send when the timeout expired. */
-  private boolean tryConfirmExpiry(Call call) {
+  /**
+   * Returns whether a call whose time is up may report that. It has to wait until the senders are
+   * known to have been able to send, unless it is a repeated poll, whose task may have other work.
+   */
+  private boolean tryExpireCall(Call call, boolean isPoll) {
+    if (gate.stepping()) {
+      return isPoll;
+    }
+    if (isPoll && hasConfirmedTimeout) {
+      reachability.startMonitoring();
+      hasUnconfirmedTimeout |=
+          reachability.isUnreachable()
+              || frozenSenderTime.getElapsedNanos() - confirmedHeldNanos > MAX_POLLED_HOLD_NANOS;
+      return true;
+    }
     if (isSenderHeld()) {
       call.expiryNanos = OptionalLong.empty();
       return false;
@@ -415,7 +443,12 @@ final class CallDispatcher {
     if (call.expiryNanos.isEmpty()) {
       call.expiryNanos = OptionalLong.of(context.getNanoTime());
     }
-    return reachability.tryConfirmAt(call.expiryNanos.getAsLong());
+    if (!reachability.tryConfirmAt(call.expiryNanos.getAsLong())) {
+      return false;
+    }
+    hasConfirmedTimeout = true;
+    confirmedHeldNanos = frozenSenderTime.getElapsedNanos();
+    return true;
   }
 
   private @Nullable Reply executeSafepoint(Call call, String label) {

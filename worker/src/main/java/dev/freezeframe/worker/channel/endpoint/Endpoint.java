@@ -264,6 +264,13 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
+  public boolean hasUnconfirmedTimeout() {
+    synchronized (context) {
+      return dispatcher.hasUnconfirmedTimeout();
+    }
+  }
+
+  @Override
   public boolean isPolling() {
     synchronized (context) {
       return dispatcher.isPolling();

@@ -41,6 +41,7 @@ final class SenderReachability {
   private boolean isWorkerSilent;
   private boolean isLeaderSilent;
   private boolean isEnabled;
+  private boolean isRequested;
   private boolean isCheckScheduled;
 
   /**
@@ -78,6 +79,11 @@ final class SenderReachability {
   }
 
   void startMonitoring() {
+    isRequested = true;
+    scheduleCheck();
+  }
+
+  private void scheduleCheck() {
     if (isEnabled && !isCheckScheduled) {
       isCheckScheduled = true;
       context.scheduleLocked(CHECK_INTERVAL, this::checkSenders);
@@ -109,8 +115,10 @@ final class SenderReachability {
 
   private void checkSenders() {
     isCheckScheduled = false;
-    if (!isEnabled
-        || !(isUnreachable() || isReceiving.getAsBoolean() || !pendingGroups.isEmpty())) {
+    boolean isNeeded =
+        isRequested || isReceiving.getAsBoolean() || isUnreachable() || !pendingGroups.isEmpty();
+    isRequested = false;
+    if (!isEnabled || !isNeeded) {
       return;
     }
     boolean wasUnreachable = isUnreachable();
@@ -126,7 +134,7 @@ final class SenderReachability {
           context.getNanoTime() - silenceStartNanos.orElse(confirmedNanos.orElse(roundStartNanos)));
     }
     onChanged.run();
-    startMonitoring();
+    scheduleCheck();
   }
 
   private void startRound() {

@@ -185,7 +185,7 @@ class UnreachableSenderTest {
   }
 
   @Test
-  void pollIsHeldWhileOnlyTheSenderIsFrozen() {
+  void firstPollIsHeldWhileOnlyTheSenderIsFrozen() {
     receiver.setLiveSource(sender);
     sender.freeze(new Epoch(2));
     advanceTime(TIMEOUT);
@@ -198,6 +198,35 @@ class UnreachableSenderTest {
     sender.resume(new Epoch(3));
     cluster.runPendingEvents();
     assertThat(receiver.replies).containsExactly(Reply.Status.TIMEOUT);
+  }
+
+  @Test
+  void repeatedPollReturnsAtOnceAndIsUnconfirmedUntilAMessageArrives() {
+    receiver.setLiveSource(sender);
+    receiver.call(createReceive(Duration.ZERO));
+    cluster.runPendingEvents();
+    assertThat(receiver.replies.remove()).isEqualTo(Reply.Status.TIMEOUT);
+    pollFor(TIMEOUT);
+    assertThat(receiver.endpoint.hasUnconfirmedTimeout()).isFalse();
+
+    disconnectSender();
+    pollFor(TIMEOUT);
+    assertThat(receiver.endpoint.hasUnconfirmedTimeout()).isTrue();
+
+    reconnectSender();
+    pollFor(TIMEOUT);
+    assertThat(receiver.endpoint.hasUnconfirmedTimeout()).isTrue();
+
+    sender.send(1, "row");
+    assertThat(receiver.receiveAvailable()).containsExactly("row");
+    assertThat(receiver.endpoint.hasUnconfirmedTimeout()).isFalse();
+  }
+
+  private void pollFor(Duration duration) {
+    for (long index = 0; index < duration.toSeconds(); index++) {
+      advanceTime(Duration.ofSeconds(1));
+      assertThat(receiver.call(createReceive(Duration.ZERO))).contains(Reply.Status.TIMEOUT);
+    }
   }
 
   private static Request createReceive(Duration timeout) {
