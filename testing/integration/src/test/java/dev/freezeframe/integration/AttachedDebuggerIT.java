@@ -1,0 +1,73 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.KnownIssue;
+import dev.freezeframe.fixture.TaskProbe;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A debugger that has attached through {@code exec} keeps its process stopped after a resume. */
+class AttachedDebuggerIT {
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+
+  @Test
+  @KnownIssue("attached-debugger-expires-receive-timeout")
+  void receiveDoesNotTimeOutWhileADebuggerStopsItsSender() {
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    probe
+        .addPythonTask(
+            workflow,
+            "sender",
+            """
+            task = freezeframe.connect()
+            append_line("sender.pid", os.getpid())
+            while not is_gate_open("end"):
+                task.send("receiver", b"row")
+                time.sleep(0.1)
+            """)
+        .sendsTo("receiver");
+    probe
+        .addPythonTask(
+            workflow,
+            "receiver",
+            """
+            task = freezeframe.connect()
+            outcome = "complete"
+            task.receive()
+            write_heartbeat()
+            try:
+                while task.receive(timeout=4):
+                    pass
+            except TimeoutError:
+                outcome = "truncated"
+            open("outcome", "w").write(outcome)
+            """)
+        .outputs("outcome");
+    TestRun run = workflow.submit();
+    probe.waitForHeartbeats("receiver");
+    run.pause();
+    String command =
+        probe.createCommand(
+            "gdb -batch -p $(cat $PROBE/sender.pid) -ex 'shell echo > $PROBE/attached;"
+                + " . $PROBE/library.sh; wait_for_gate resumed; sleep 8'");
+    var debugger =
+        CompletableFuture.runAsync(
+            () -> run.runCommand("exec", "sender", "--", "sh", "-c", command));
+    probe.waitForLines("attached", 1);
+
+    run.resume();
+    probe.openGate("resumed");
+    debugger.join();
+    probe.openGate("end");
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("outcome")).isEqualTo("complete");
+  }
+}
