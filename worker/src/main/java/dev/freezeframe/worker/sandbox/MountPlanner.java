@@ -53,7 +53,7 @@ final class MountPlanner implements AutoCloseable {
   MountPlanner(LauncherOptions options, Path stateDirectory, boolean usesUserNamespace)
       throws IOException {
     this.dataDirectory = options.dataDirectory().toRealPath();
-    this.mountPoints = new MountPoints(stateDirectory);
+    this.mountPoints = new MountPoints(stateDirectory, Files::isWritable);
     this.hasTrustedAttributes = !usesUserNamespace && isInInitialUserNamespace();
     this.hiddenPaths = options.hiddenPaths();
     createSandboxRoot();

@@ -1,16 +1,21 @@
 package dev.freezeframe.worker.sandbox;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.files.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -30,10 +35,25 @@ final class MountPoints {
    */
   record Skeleton(Path replacedDirectory, Path hostDirectory) {}
 
-  private final Path stateDirectory;
+  private record Entry(Path name, Optional<Path> linkTarget, boolean isDirectory) {}
 
-  MountPoints(Path stateDirectory) {
+  private record Listing(Path directory, Set<Entry> entries) {}
+
+  private static final String SKELETON_PREFIX = "skeleton-";
+
+  private final Path stateDirectory;
+  private final Predicate<Path> isWritable;
+  private final Map<Listing, Skeleton> skeletonsByListing = new HashMap<>();
+
+  /** Deletes the skeletons of earlier processes. */
+  MountPoints(Path stateDirectory, Predicate<Path> isWritable) throws IOException {
     this.stateDirectory = stateDirectory;
+    this.isWritable = isWritable;
+    for (Path child : listChildren(stateDirectory)) {
+      if (child.getFileName().toString().startsWith(SKELETON_PREFIX)) {
+        LocalFiles.deleteRecursively(child);
+      }
+    }
   }
 
   /** Creates the missing mount points, and returns the skeletons that they need. */
@@ -49,10 +69,10 @@ final class MountPoints {
       while (!Files.exists(ancestor)) {
         ancestor = requireNonNull(ancestor.getParent(), "An overlay target must be absolute");
       }
-      if (Files.isWritable(ancestor)) {
+      if (isWritable.test(ancestor)) {
         Files.createDirectories(target);
       } else {
-        Skeleton skeleton = updateSkeleton(ancestor);
+        Skeleton skeleton = prepareSkeleton(ancestor);
         Files.createDirectories(skeleton.hostDirectory().resolve(ancestor.relativize(target)));
         skeletons.add(skeleton);
       }
@@ -70,25 +90,44 @@ final class MountPoints {
     }
   }
 
-  private Skeleton updateSkeleton(Path directory) throws IOException {
-    Path skeleton =
-        stateDirectory.resolve(
-            "skeleton-" + UUID.nameUUIDFromBytes(directory.toString().getBytes(UTF_8)));
-    Files.createDirectories(
-        directory.getParent() == null ? skeleton.resolve(OLD_ROOT_NAME) : skeleton);
+  /**
+   * Returns a skeleton with the present entries of {@code directory}. Running tasks may have
+   * mounted an earlier one, so other entries get another skeleton.
+   */
+  private Skeleton prepareSkeleton(Path directory) throws IOException {
+    List<Entry> entries = new ArrayList<>();
     for (Path child : listChildren(directory)) {
-      Path mountPoint = skeleton.resolve(child.getFileName());
-      if (Files.exists(mountPoint, LinkOption.NOFOLLOW_LINKS)) {
-        continue;
-      }
-      if (Files.isSymbolicLink(child)) {
-        Files.createSymbolicLink(mountPoint, Files.readSymbolicLink(child));
-      } else if (Files.isDirectory(child)) {
-        Files.createDirectory(mountPoint);
+      entries.add(
+          new Entry(
+              child.getFileName(),
+              Files.isSymbolicLink(child)
+                  ? Optional.of(Files.readSymbolicLink(child))
+                  : Optional.empty(),
+              Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)));
+    }
+    Listing listing = new Listing(directory, Set.copyOf(entries));
+    Skeleton skeleton = skeletonsByListing.get(listing);
+    if (skeleton == null) {
+      skeleton = new Skeleton(directory, createSkeletonDirectory(listing));
+      skeletonsByListing.put(listing, skeleton);
+    }
+    return skeleton;
+  }
+
+  private Path createSkeletonDirectory(Listing listing) throws IOException {
+    Path skeleton = stateDirectory.resolve(SKELETON_PREFIX + UUID.randomUUID());
+    Files.createDirectories(
+        listing.directory().getParent() == null ? skeleton.resolve(OLD_ROOT_NAME) : skeleton);
+    for (Entry entry : listing.entries()) {
+      Path mountPoint = skeleton.resolve(entry.name());
+      if (entry.linkTarget().isPresent()) {
+        Files.createSymbolicLink(mountPoint, entry.linkTarget().get());
+      } else if (entry.isDirectory()) {
+        Files.createDirectories(mountPoint);
       } else {
         Files.createFile(mountPoint);
       }
     }
-    return new Skeleton(directory, skeleton);
+    return skeleton;
   }
 }
