@@ -5,8 +5,12 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.UnsignedLong;
 import com.google.protobuf.NullValue;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,12 +53,12 @@ final class JsonValues {
       if (value == null) {
         absentKeys.add(key);
       }
-      return value;
+      return value == null ? null : checkRange(value);
     }
 
     @Override
     public Set<Entry<String, Object>> entrySet() {
-      return values.entrySet();
+      return Maps.transformValues(values, JsonValues::checkRange).entrySet();
     }
   }
 
@@ -85,7 +89,7 @@ final class JsonValues {
       case VALUE_STRING -> parser.getText();
       case VALUE_NUMBER_INT ->
           parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-              ? (Object) parser.getDoubleValue()
+              ? convertLargeInteger(parser.getBigIntegerValue())
               : (Object) parser.getLongValue();
       case VALUE_NUMBER_FLOAT -> parser.getDoubleValue();
       case VALUE_NULL -> NullValue.NULL_VALUE;
@@ -95,12 +99,30 @@ final class JsonValues {
     };
   }
 
+  private static Object convertLargeInteger(BigInteger value) {
+    return value.signum() > 0 && value.bitLength() <= Long.SIZE
+        ? UnsignedLong.valueOf(value)
+        : value;
+  }
+
+  /** CEL has no wider integers, and a rounded one would equal its neighbors. */
+  private static Object checkRange(Object value) {
+    if (value instanceof BigInteger) {
+      throw new IllegalArgumentException(
+          "a variable has an integer that does not fit in 64 bits; publish it as a string or a float");
+    }
+    return value;
+  }
+
   private List<Object> readArray(JsonParser parser) throws IOException {
     List<Object> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       elements.add(readValue(parser));
     }
-    return List.copyOf(elements);
+    List<Object> list = List.copyOf(elements);
+    return list.stream().anyMatch(BigInteger.class::isInstance)
+        ? Lists.transform(list, JsonValues::checkRange)
+        : list;
   }
 
   private Map<String, Object> readObject(JsonParser parser) throws IOException {

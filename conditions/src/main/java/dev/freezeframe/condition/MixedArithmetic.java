@@ -1,8 +1,10 @@
 package dev.freezeframe.condition;
 
+import com.google.common.primitives.UnsignedLong;
 import dev.cel.bundle.CelBuilder;
 import dev.cel.common.CelFunctionDecl;
 import dev.cel.common.CelOverloadDecl;
+import dev.cel.common.types.CelType;
 import dev.cel.common.types.SimpleType;
 import dev.cel.runtime.CelFunctionBinding;
 import dev.cel.runtime.CelFunctionOverload;
@@ -27,26 +29,37 @@ final class MixedArithmetic {
       String function,
       String name,
       CelFunctionOverload.Binary<Double, Double> operator) {
-    String integerFirst = name + "_int64_double";
-    String doubleFirst = name + "_double_int64";
+    addOverloads(builder, function, name, operator, SimpleType.INT, Long.class);
+    addOverloads(builder, function, name, operator, SimpleType.UINT, UnsignedLong.class);
+  }
+
+  private static <T extends Number> void addOverloads(
+      CelBuilder builder,
+      String function,
+      String name,
+      CelFunctionOverload.Binary<Double, Double> operator,
+      CelType integerType,
+      Class<T> integerClass) {
+    String integerFirst = name + "_" + integerType.name() + "_double";
+    String doubleFirst = name + "_double_" + integerType.name();
     builder
         .addFunctionDeclarations(
             CelFunctionDecl.newFunctionDeclaration(
                 function,
                 CelOverloadDecl.newGlobalOverload(
-                    integerFirst, SimpleType.DOUBLE, SimpleType.INT, SimpleType.DOUBLE),
+                    integerFirst, SimpleType.DOUBLE, integerType, SimpleType.DOUBLE),
                 CelOverloadDecl.newGlobalOverload(
-                    doubleFirst, SimpleType.DOUBLE, SimpleType.DOUBLE, SimpleType.INT)))
+                    doubleFirst, SimpleType.DOUBLE, SimpleType.DOUBLE, integerType)))
         .addFunctionBindings(
             CelFunctionBinding.from(
                 integerFirst,
-                Long.class,
+                integerClass,
                 Double.class,
                 (left, right) -> operator.apply(left.doubleValue(), right)),
             CelFunctionBinding.from(
                 doubleFirst,
                 Double.class,
-                Long.class,
+                integerClass,
                 (left, right) -> operator.apply(left, right.doubleValue())));
   }
 }

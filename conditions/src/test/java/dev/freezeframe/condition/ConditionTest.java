@@ -99,6 +99,45 @@ class ConditionTest {
         .isInstanceOf(InvalidConditionException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "variables.actual != variables.expected",
+        "variables.actual > variables.expected && variables.actual > 1 && variables.actual > 1e19",
+        "variables.actual - variables.expected == 1",
+        "variables.actual == 18446744073709551615u",
+        "variables.actual / 2.0 > 9e18",
+        "variables.state.count == 1 && size(variables) == 3"
+      })
+  void comparesUnsignedIntegersExactly(String expression) throws Exception {
+    assertThat(evaluateOnLargeIntegers(expression)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "variables.state.hash != 1",
+        "variables.state.hashes[0] != variables.state.hashes[1]",
+        "1 in variables.state.hashes"
+      })
+  void reportsTheUseOfAnIntegerBeyond64Bits(String expression) {
+    assertThatThrownBy(() -> evaluateOnLargeIntegers(expression))
+        .isInstanceOf(ConditionEvaluationException.class)
+        .hasMessageContaining("does not fit in 64 bits");
+  }
+
+  private static boolean evaluateOnLargeIntegers(String expression) throws Exception {
+    Map<String, String> variables =
+        Map.of(
+            "actual", "18446744073709551615",
+            "expected", "18446744073709551614",
+            "state",
+                "{\"count\": 1, \"hash\": %1$s0, \"hashes\": [%1$s0, %1$s1]}"
+                    .formatted(Long.MIN_VALUE));
+    return Condition.compile(expression)
+        .isSatisfied("link", 1, OptionalInt.empty(), Duration.ZERO, variables);
+  }
+
   @Test
   void namesTheCauseOfAnInvalidExpression() {
     assertThatThrownBy(() -> Condition.compile("exitcode == 1"))
