@@ -85,6 +85,24 @@ export function registerCommandTests() {
     assert.deepEqual([epoch, breakpoints.length], [1, 1]);
   });
 
+  test("a restart runs the command that its dialog shows, after another window's", async () => {
+    const run = await cluster.submitWorkflow({ only: { run: "echo original" } }, {}, "--paused");
+    const page = await openRun(run);
+    await getButton(await selectTask(page, "only"), "Restart…").click();
+    const dialog = page.getByRole("dialog");
+    await dialog.getByLabel("Command").fill("echo edited");
+    await callApi(`runs/${run}/restart`, { task: "only", command: "echo other" });
+    await getButton(dialog, "Restart").click();
+    await dialog.getByText("confirm again").waitFor();
+
+    await dialog.getByLabel("Command").fill("echo original");
+    await getButton(dialog, "Restart").click();
+    await dialog.waitFor({ state: "detached" });
+
+    const { overrides } = await callApi(`runs/${run}`);
+    assert.equal(overrides[0].command, "echo original");
+  });
+
   test("a restart adds an input, and restores or reruns consumers", async () => {
     const run = await cluster.submitWorkflow({
       library: { run: "echo 1 > lib.a", outputs: ["lib.a"] },

@@ -27,14 +27,19 @@ export class RestartForm {
     ),
   );
   #currentCommand = "";
+  #isCommandEdited = false;
+
+  constructor() {
+    this.#command.addEventListener("input", () => (this.#isCommandEdited = true));
+  }
 
   /** Shows the task's command, unless the user has edited it. @param {string} command */
   setCurrentCommand(command) {
-    if (this.#command.value === this.#currentCommand) {
+    if (!this.#isCommandEdited) {
       this.#command.value = command;
-      // A textarea normalizes line endings.
-      this.#currentCommand = this.#command.value;
     }
+    // A textarea normalizes line endings.
+    this.#currentCommand = command.replace(/\r\n?/g, "\n");
   }
 
   /** Returns the fields of the restart request. */
