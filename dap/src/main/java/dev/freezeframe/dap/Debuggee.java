@@ -1,6 +1,7 @@
 package dev.freezeframe.dap;
 
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.session.DebugSession;
 import dev.freezeframe.client.session.DebugSessionListener;
@@ -159,8 +160,16 @@ final class Debuggee {
       sessionThread.execute(
           () -> {
             references.clearReferences();
-            report.accept(status);
-            session.markSeen(status);
+            try {
+              report.accept(status);
+              session.markSeen(status);
+            } catch (ClientException e) {
+              editor.printLines(List.of("Cannot show the state of the run: " + e.getMessage()));
+              if (e.getKind() != ClientException.Kind.REFUSED
+                  && e.getKind() != ClientException.Kind.UNAUTHORIZED) {
+                session.repeatReport();
+              }
+            }
           });
     }
   }

@@ -65,7 +65,6 @@ final class EventTranslator {
   void reportStop(RunStatus status) {
     editor.printLines(StatusText.formatStatus(status));
     boolean postMortem = mayBePostMortem && status.state() == RunState.FAILED;
-    mayBePostMortem = false;
     if (status.state().isFinished() && !postMortem) {
       reportEnd(status);
     } else {
@@ -75,6 +74,7 @@ final class EventTranslator {
       // After the stop, since listing the tasks of a large run takes several requests.
       replaceThreads(threads.listThreadIds(status));
     }
+    mayBePostMortem = false;
   }
 
   private void replaceThreads(List<Integer> threadIds) {

@@ -102,6 +102,20 @@ public final class DebugSession implements AutoCloseable {
     }
   }
 
+  /** Reports the status again once the cluster answers, because the listener could not show it. */
+  public synchronized void repeatReport() {
+    reportedStatus = Optional.empty();
+    CompletableFuture.delayedExecutor(RECONNECT_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(this::reportStatusIfConnected);
+  }
+
+  /** Otherwise the next connection begins with the status. */
+  private synchronized void reportStatusIfConnected() {
+    if (connectionFailure.isEmpty()) {
+      handleStatus(latestStatus);
+    }
+  }
+
   public synchronized RunStatus pauseRun(@Nullable String reason) {
     RunStatus reply = client.pauseRun(run, createRequest().setReason(reason).build());
     recordReply(reply);
