@@ -31,6 +31,9 @@ public final class ApiCall {
 
   record Body(String mediaType, OptionalLong lengthBytes, BodyWriter writer) {}
 
+  /** The limit of the coordinators. */
+  static final int MAX_TARGET_BYTES = 64 << 10;
+
   private final String method;
   private final String path;
   private final StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
@@ -84,6 +87,12 @@ public final class ApiCall {
                   value instanceof Enum<?> constant
                       ? Json.formatEnum(constant)
                       : value.toString()));
+    }
+    if (path.length() + query.length() > MAX_TARGET_BYTES) {
+      throw new ClientException(
+          ClientException.Kind.REFUSED,
+          "with the parameter \"%s\", the URL of the request exceeds the limit of %d KiB"
+              .formatted(name, MAX_TARGET_BYTES >> 10));
     }
     return this;
   }

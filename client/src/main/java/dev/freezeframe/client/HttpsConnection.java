@@ -19,6 +19,7 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.io.ChunkedOutputStream;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
 import org.apache.hc.core5.http.impl.io.SessionOutputBufferImpl;
@@ -49,7 +50,12 @@ final class HttpsConnection implements AutoCloseable {
   private final SSLSocketFactory tlsFactory;
   private final String token;
   private final Socket tcpSocket = new Socket(Proxy.NO_PROXY);
-  private final DefaultBHttpClientConnection codec = new DefaultBHttpClientConnection(null);
+
+  /** A redirect repeats the URL of the request in one line. */
+  private final DefaultBHttpClientConnection codec =
+      new DefaultBHttpClientConnection(
+          Http1Config.custom().setMaxLineLength(2 * ApiCall.MAX_TARGET_BYTES).build());
+
   private @Nullable SSLSocket tlsSocket;
   private boolean requestComplete;
 
