@@ -60,6 +60,9 @@ final class RunSchedule {
   private final SnapshotList<ActivityReport.Activity> activities = new SnapshotList<>(List.of());
   private final BitSet proposedTasks = new BitSet();
 
+  /** Tasks whose superseded attempt may still execute, and so keeps its pool slot and job slot. */
+  private final BitSet unreapedTasks = new BitSet();
+
   /** Polling attempts that have given back their CPU slots. */
   private final BitSet yieldingTasks = new BitSet();
 
@@ -94,7 +97,9 @@ final class RunSchedule {
         Collections.nCopies(
             taskCount - activities.size(), ActivityReport.Activity.FETCHING_INPUTS));
     waitGraph.clearComponents();
-    poolOccupancy = countPoolTasks(reservations.keySet().stream());
+    poolOccupancy =
+        countPoolTasks(
+            Stream.concat(reservations.keySet().stream(), unreapedTasks.stream().boxed()));
     for (int task = 0; task < taskCount; task++) {
       synchronizeTask(task);
     }
@@ -141,6 +146,11 @@ final class RunSchedule {
       reserveCapacity(task, WorkerId.of(state.getCurrent().getWorker()));
     } else {
       releaseCapacity(task);
+    }
+    boolean isUnreaped = state.hasUnreaped() && !reservations.containsKey(task);
+    if (isUnreaped != unreapedTasks.get(task)) {
+      unreapedTasks.set(task, isUnreaped);
+      poolOccupancy.changeCount(getRequirements(task), isUnreaped ? 1 : -1);
     }
     if (run.isReady(task) && !deferral.isDeferred(task)) {
       enqueueTask(task);
@@ -328,6 +338,13 @@ final class RunSchedule {
     return countFreePoolSlots(requirements) <= 0;
   }
 
+  /** Returns whether the task's pool is full, and a superseded attempt has one of its slots. */
+  boolean awaitsUnreapedPoolSlot(Requirements requirements) {
+    return poolOccupancy.getFreeSlotCount(requirements) <= 0
+        && unreapedTasks.stream()
+            .anyMatch(task -> getRequirements(task).getPool().equals(requirements.getPool()));
+  }
+
   /** The job limit acts as a pool that contains every task of the run. */
   private int countFreePoolSlots(Requirements requirements) {
     return Math.min(poolOccupancy.getFreeSlotCount(requirements), countFreeJobSlots());
@@ -335,7 +352,9 @@ final class RunSchedule {
 
   private int countFreeJobSlots() {
     int maxJobCount = run.getGraph().getPlan().getSettings().getMaxJobCount();
-    return maxJobCount > 0 ? maxJobCount - reservations.size() : Integer.MAX_VALUE;
+    return maxJobCount > 0
+        ? maxJobCount - reservations.size() - unreapedTasks.cardinality()
+        : Integer.MAX_VALUE;
   }
 
   PoolOccupancy countPoolTasks(Stream<Integer> tasks) {

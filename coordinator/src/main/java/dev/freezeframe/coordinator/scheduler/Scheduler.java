@@ -61,9 +61,6 @@ public final class Scheduler implements StateListener, SessionListener {
   /** Giving back slots visits every attempt, which should not delay the freeze itself. */
   private static final Duration SLOT_RELEASE_DELAY = Duration.ofSeconds(1);
 
-  /** A worker that has lost an attempt to its own error is avoided for this long. */
-  private static final Duration FAILED_WORKER_AVOIDANCE = Duration.ofMinutes(1);
-
   private static final long MIN_FAILED_WORKER_BACKOFF_MS = 250;
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
@@ -109,6 +106,8 @@ public final class Scheduler implements StateListener, SessionListener {
   private final PartitionResolver partitions;
   private final WorkerClaims claims;
   private final WorkerPool workers = new WorkerPool();
+  private final FailingMachines failingMachines =
+      new FailingMachines(workers, this::scheduleBeforePass);
   private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
 
   /** Placements beyond the limit, since a cycle of channels is placed as a whole. */
@@ -232,10 +231,11 @@ public final class Scheduler implements StateListener, SessionListener {
           .setCause(Termination.Cause.SETUP_FAILED)
           .setMessage(termination.getMessage() + "; no other worker has that one, so build again");
     }
+    if (termination.getCause() == Termination.Cause.SUCCESS) {
+      failingMachines.recordSuccess(workers.getMachine(WorkerId.of(worker)));
+    }
     if (termination.getWorkerFailed()) {
-      workers.changeRecentFailureCount(WorkerId.of(worker), 1);
-      scheduleBeforePass(
-          FAILED_WORKER_AVOIDANCE, () -> workers.changeRecentFailureCount(WorkerId.of(worker), -1));
+      failingMachines.recordFailure(workers.getMachine(WorkerId.of(worker)));
       // Without a delay, a brief fault would use up the task's retries.
       long backoffMs =
           MIN_FAILED_WORKER_BACKOFF_MS
@@ -445,7 +445,8 @@ public final class Scheduler implements StateListener, SessionListener {
 
   /** Like a resume, a step never waits for a CPU slot. */
   private void placeSteppingTask(RunSchedule schedule, int task) {
-    if (schedule.isPlaceable(task)) {
+    if (schedule.isPlaceable(task)
+        && !schedule.awaitsUnreapedPoolSlot(schedule.getRequirements(task))) {
       findAnyWorker(schedule.getRequirements(task))
           .ifPresent(
               worker -> {

@@ -73,7 +73,6 @@ final class WorkerPool {
     Presence presence = Presence.FENCED;
     boolean acceptsWork;
     boolean isLowOnDiskSpace;
-    int recentFailureCount;
 
     /** While it is positive, the worker gets no task, even one that no other worker can run. */
     int backoffCount;
@@ -136,7 +135,7 @@ final class WorkerPool {
   private final SequencedSet<Load> batching = new LinkedHashSet<>();
   private final SequencedSet<Load> increasedLoads = new LinkedHashSet<>();
 
-  /** Workers that are low on disk space, partitioned, or have just lost an attempt to an error. */
+  /** Workers that are low on disk space, partitioned, or on a failing machine. */
   private final SequencedSet<Load> impaired = new LinkedHashSet<>();
 
   /** Workers that accept work, but have no committed attempt to start when a slot becomes free. */
@@ -144,6 +143,8 @@ final class WorkerPool {
 
   /** Workers with slots that can mount overlays, including those that accept no work for now. */
   private final Set<Load> withOverlays = new HashSet<>();
+
+  private final Set<MachineId> failingMachines = new HashSet<>();
 
   private Set<WorkerId> partitionedWorkers = Set.of();
   private boolean hasNewWorkers;
@@ -206,10 +207,13 @@ final class WorkerPool {
                     && other.meetsRequirements(requirements));
   }
 
-  void changeRecentFailureCount(WorkerId worker, int change) {
-    Load load = getLoad(worker);
-    load.recentFailureCount += change;
-    updateAvoidance(load);
+  /** Returns whether that is a change. See {@link FailingMachines}. */
+  boolean setMachineFailing(MachineId machine, boolean isFailing) {
+    boolean changed = isFailing ? failingMachines.add(machine) : failingMachines.remove(machine);
+    workersByMachine
+        .getOrDefault(machine, Set.of())
+        .forEach(worker -> updateAvoidance(getLoad(worker)));
+    return changed;
   }
 
   void changeBackoffCount(WorkerId worker, int change) {
@@ -220,7 +224,9 @@ final class WorkerPool {
 
   private boolean updateAvoidance(Load load) {
     boolean changed =
-        (load.isLowOnDiskSpace || load.recentFailureCount > 0 || isPartitioned(load.worker))
+        (load.isLowOnDiskSpace
+                || failingMachines.contains(MachineId.of(load.registration.getAddress()))
+                || isPartitioned(load.worker))
             ? impaired.add(load)
             : impaired.remove(load);
     if (changed) {

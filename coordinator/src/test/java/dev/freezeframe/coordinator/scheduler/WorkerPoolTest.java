@@ -9,6 +9,11 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +32,34 @@ class WorkerPoolTest {
     pool.setLowDiskSpace(FULL, true);
     pool.changeUsage(BUSY, WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
     pool.clearCapacityChanges();
+  }
+
+  @Test
+  void avoidsAllWorkersOfAFailingMachineForLongerEachTime() {
+    WorkerDescriptor.Builder worker = describeWorker(LOCAL).toBuilder();
+    worker.getAddressBuilder().setMachine("failing");
+    pool.updateWorker(worker.build(), CONNECTED);
+    List<Duration> delays = new ArrayList<>();
+    Queue<Runnable> expiries = new ArrayDeque<>();
+    var machines =
+        new FailingMachines(
+            pool,
+            (delay, action) -> {
+              delays.add(delay);
+              expiries.add(action);
+            });
+
+    for (int round = 0; round < 3; round++) {
+      machines.recordFailure(pool.getMachine(LOCAL));
+      machines.recordFailure(pool.getMachine(LOCAL));
+      assertThat(pool.canTake(LOCAL, ONE_CPU)).isFalse();
+      expiries.remove().run();
+      assertThat(pool.canTake(LOCAL, ONE_CPU)).isTrue();
+    }
+    machines.recordSuccess(pool.getMachine(LOCAL));
+    machines.recordFailure(pool.getMachine(LOCAL));
+
+    assertThat(delays).map(Duration::toMinutes).containsExactly(1L, 2L, 4L, 1L);
   }
 
   @Test

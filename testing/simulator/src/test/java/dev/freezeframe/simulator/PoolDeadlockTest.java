@@ -168,6 +168,22 @@ final class PoolDeadlockTest {
     assertThat(scenario.getTask(lateSender).getPhase()).isEqualTo(TaskState.Phase.PENDING);
   }
 
+  @Test
+  void supersededAttemptKeepsItsSlotUntilItIsReaped() {
+    addTask("link", computeFor(60)).setPriority(2);
+    addTask("link", computeFor(1)).setPriority(1);
+    scenario.startRun();
+    scenario.isolateWorker(scenario.getWorkerOf(0));
+
+    scenario.sendCommand(Commands.createRestart(0));
+    scenario.waitUntil(() -> scenario.getTask(0).hasUnreaped());
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(scenario.getTask(0).hasUnreaped()).isTrue();
+    assertThat(scenario.getTask(1).getPhase()).isEqualTo(TaskState.Phase.PENDING);
+    assertThat(finishRunAndCountPeak(0, 1)).isOne();
+  }
+
   private TaskPlan.Builder addTask(String pool, Instruction... program) {
     scenario.poolDepths.put(pool, 1);
     TaskPlan.Builder task = scenario.addTask(program);
