@@ -292,7 +292,8 @@ public final class RunManager {
           "expected epoch " + deleted.getExpectedEpoch(), run.getCurrentEvent());
     }
     if (deleted.hasExpectedTransitionTimeMs()
-        && deleted.getExpectedTransitionTimeMs() != run.getHeader().getTransitionTimeMs()) {
+        && deleted.getExpectedTransitionTimeMs()
+            != RunStates.getRetentionStartTimeMs(run.getHeader())) {
       throw new RefusalException(RefusalException.Code.CONFLICT, "the wall clock has been stepped");
     }
     for (int task : run.getPlacedTasks()) {

@@ -39,6 +39,7 @@ public final class StateMachine {
     long timeMs = batch.getTimeMs();
     cluster.beginRecord(batch);
     cluster.applyClockStep(record.getClockStepMs());
+    cluster.extendRetention(record.getUnmeasuredTimeMs());
     if (record.hasRecordPart()) {
       return applyPart(record.getRecordPart(), batch);
     }

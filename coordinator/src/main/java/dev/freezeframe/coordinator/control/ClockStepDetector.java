@@ -55,6 +55,11 @@ final class ClockStepDetector {
   RecordBatch stampBatch(RecordBatch.Builder batch, long wallTimeMs) {
     Sample sample = takeSample(batch.getTerm(), wallTimeMs);
     long stepMs = sample.offsetMs() - getPreviousOffsetMs(sample);
+    boolean isFirstOfTerm = lastProposal.filter(last -> last.term() == sample.term()).isEmpty();
+    long gapMs = sample.offsetMs() - anchor.orElse(sample).offsetMs();
+    if (isFirstOfTerm && confirmedOffsetMs.isEmpty() && gapMs > TOLERANCE_MS) {
+      batch.getRecordsBuilder(0).setUnmeasuredTimeMs(gapMs);
+    }
     lastProposal = Optional.of(sample);
     if (!isWithinTolerance(stepMs)) {
       batch.getRecordsBuilder(0).setClockStepMs(stepMs);

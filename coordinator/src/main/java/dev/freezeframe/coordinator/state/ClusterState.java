@@ -112,8 +112,29 @@ public final class ClusterState {
       RunHeader header = run.getHeader();
       if (RunStates.isRunning(header)
           || (RunStates.isFinished(header) && !isRecordBeforeVersion3())) {
+        RunHeader.Builder moved =
+            header.toBuilder().setTransitionTimeMs(header.getTransitionTimeMs() + stepMs);
+        if (header.getRetentionStartTimeMs() != 0) {
+          moved.setRetentionStartTimeMs(RunStates.getRetentionStartTimeMs(header) + stepMs);
+        }
+        run.setHeader(moved);
+      }
+    }
+  }
+
+  /**
+   * Keeps {@code durationMs}, which may be an error of a clock, out of the age of finished runs.
+   */
+  public void extendRetention(long durationMs) {
+    if (durationMs == 0) {
+      return;
+    }
+    for (Run run : runs.values()) {
+      RunHeader header = run.getHeader();
+      if (RunStates.isFinished(header)) {
         run.setHeader(
-            header.toBuilder().setTransitionTimeMs(header.getTransitionTimeMs() + stepMs));
+            header.toBuilder()
+                .setRetentionStartTimeMs(RunStates.getRetentionStartTimeMs(header) + durationMs));
       }
     }
   }

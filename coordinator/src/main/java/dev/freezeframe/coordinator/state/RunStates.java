@@ -64,4 +64,9 @@ public final class RunStates {
   public static String formatState(RunHeader header) {
     return header.getState().name().toLowerCase(Locale.ROOT);
   }
+
+  /** Returns the wall-clock time from which the age of a finished run counts. */
+  public static long getRetentionStartTimeMs(RunHeader header) {
+    return Math.max(header.getTransitionTimeMs(), header.getRetentionStartTimeMs());
+  }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.BreakpointSet;
@@ -149,6 +150,22 @@ final class LateDecisionsTest {
 
     assertThatThrownBy(() -> log.applyRecord(deletion)).isInstanceOf(RefusalException.class);
     assertThat(log.getRun().getHeader().getTransitionTimeMs()).isEqualTo(finishTimeMs + 3_600_000);
+  }
+
+  @Test
+  void unmeasuredTimeExtendsRetentionAndRefusesTheDeletionInItsBatch() {
+    Run run = log.createRun(createTask("task"));
+    log.executeTask(0, log.createSuccess("app"));
+    long finishTimeMs = run.getHeader().getTransitionTimeMs();
+    LogRecord.Builder deletion =
+        LogRecord.newBuilder()
+            .setUnmeasuredTimeMs(3_600_000)
+            .setRunDeleted(RunDeleted.newBuilder().setExpectedTransitionTimeMs(finishTimeMs));
+
+    assertThatThrownBy(() -> log.applyRecord(deletion)).isInstanceOf(RefusalException.class);
+    assertThat(log.getRun().getHeader().getTransitionTimeMs()).isEqualTo(finishTimeMs);
+    assertThat(RunStates.getRetentionStartTimeMs(log.getRun().getHeader()))
+        .isEqualTo(finishTimeMs + 3_600_000);
   }
 
   @Test

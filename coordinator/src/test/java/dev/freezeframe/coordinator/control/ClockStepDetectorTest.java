@@ -43,6 +43,17 @@ class ClockStepDetectorTest {
   }
 
   @Test
+  void timeThatOnlyTheWallClockShowsAfterAReplayIsReportedOnceAsUnmeasured() {
+    commitAt(0, 1, 0);
+    monotonicMs = 2000;
+
+    assertThat(detector.stampBatch(createBatch(2), HOUR_MS).getRecords(0).getUnmeasuredTimeMs())
+        .isEqualTo(HOUR_MS - 2000);
+    assertThat(detector.stampBatch(createBatch(2), HOUR_MS).getRecords(0).getUnmeasuredTimeMs())
+        .isZero();
+  }
+
+  @Test
   void timeDoesNotDecreaseAfterAReplay() {
     commitAt(0, 1, HOUR_MS);
 

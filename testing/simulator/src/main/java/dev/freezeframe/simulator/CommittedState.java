@@ -162,7 +162,9 @@ final class CommittedState {
 
   /** A record's clock step moves this time in every run, also if the record is refused. */
   private static RunSnapshot clearTransitionTime(RunSnapshot run) {
-    return run.toBuilder().setHeader(run.getHeader().toBuilder().clearTransitionTimeMs()).build();
+    return run.toBuilder()
+        .setHeader(run.getHeader().toBuilder().clearTransitionTimeMs().clearRetentionStartTimeMs())
+        .build();
   }
 
   private void recordDeletion(LogRecord record) {

@@ -113,9 +113,10 @@ final class RetentionEnforcer {
 
   private CompletableFuture<?> deleteRun(RunHeader run) {
     RunDeleted.Builder deletion = RunDeleted.newBuilder().setExpectedEpoch(run.getEpoch());
-    if (context.ports().getWallTimeMs() - run.getTransitionTimeMs() > config.maxAge().toMillis()) {
+    if (context.ports().getWallTimeMs() - RunStates.getRetentionStartTimeMs(run)
+        > config.maxAge().toMillis()) {
       // An idle leader records a step of its clock only with this record.
-      deletion.setExpectedTransitionTimeMs(run.getTransitionTimeMs());
+      deletion.setExpectedTransitionTimeMs(RunStates.getRetentionStartTimeMs(run));
     }
     return commitAndLog(
         LogRecord.newBuilder().setRun(run.getId()).setRunDeleted(deletion), "run", run.getId());

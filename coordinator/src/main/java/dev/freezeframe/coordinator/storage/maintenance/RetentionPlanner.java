@@ -171,7 +171,10 @@ final class RetentionPlanner {
   private Set<String> selectTooOld(List<RunHeader> finishedRuns, long wallTimeMs, long nowNanos) {
     Set<String> tooOld =
         finishedRuns.stream()
-            .filter(run -> wallTimeMs - run.getTransitionTimeMs() > config.maxAge().toMillis())
+            .filter(
+                run ->
+                    wallTimeMs - RunStates.getRetentionStartTimeMs(run)
+                        > config.maxAge().toMillis())
             .map(RunHeader::getId)
             .collect(Collectors.toSet());
     return new HashSet<>(tooOldTimers.selectExpired(tooOld, nowNanos));
