@@ -137,6 +137,8 @@ final class PoolDeadlockTest {
 
     scenario.waitUntil(() -> scenario.getTask(server).getPhase() == TaskState.Phase.ASSIGNED);
 
+    // The server could also start just before the success of the gate is committed.
+    scenario.simulation.runFor(Duration.ofSeconds(10));
     assertThat(scenario.getTask(gate).getPhase()).isEqualTo(TaskState.Phase.ASSIGNED);
   }
 
