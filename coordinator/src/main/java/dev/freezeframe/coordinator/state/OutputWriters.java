@@ -13,22 +13,30 @@ import java.util.stream.Stream;
 final class OutputWriters {
   private final NavigableMap<String, List<Integer>> writersByPath = new TreeMap<>();
 
+  /** Any number of tasks may create one directory, so these have an index of their own. */
+  private final NavigableMap<String, List<Integer>> writersByDirectory = new TreeMap<>();
+
   void updateTask(int task, TaskState previous, TaskState state) {
     List<FileEntry> removed = getOutputs(previous);
     List<FileEntry> added = getOutputs(state);
     if (!removed.equals(added)) {
-      listPaths(removed)
-          .forEach(
-              path ->
-                  writersByPath.computeIfPresent(
-                      path,
-                      (_, writers) -> {
-                        writers.remove(Integer.valueOf(task));
-                        return writers.isEmpty() ? null : writers;
-                      }));
-      listPaths(added)
-          .forEach(path -> writersByPath.computeIfAbsent(path, _ -> new ArrayList<>(1)).add(task));
+      for (FileEntry output : removed) {
+        selectIndex(output)
+            .computeIfPresent(
+                output.getPath(),
+                (_, writers) -> {
+                  writers.remove(Integer.valueOf(task));
+                  return writers.isEmpty() ? null : writers;
+                });
+      }
+      for (FileEntry output : added) {
+        selectIndex(output).computeIfAbsent(output.getPath(), _ -> new ArrayList<>(1)).add(task);
+      }
     }
+  }
+
+  private NavigableMap<String, List<Integer>> selectIndex(FileEntry output) {
+    return output.hasDirectory() ? writersByDirectory : writersByPath;
   }
 
   BitSet findOtherWriters(int task, TaskState state) {
@@ -43,20 +51,31 @@ final class OutputWriters {
    * Also returns the writers above and below the paths of {@code task}, which may have failed. A
    * deletion or a file covers everything below its path.
    */
-  BitSet findOverlappingWriters(int task, TaskState state) {
+  BitSet findOverlappingWriters(int task, TaskState state, boolean includesDirectories) {
     BitSet writers = new BitSet();
-    for (String path : listPaths(getEntries(state)).toList()) {
-      for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
-        writersByPath.getOrDefault(path.substring(0, end), List.of()).forEach(writers::set);
+    for (FileEntry output : getEntries(state)) {
+      String path = output.getPath();
+      if (includesDirectories || !output.hasDirectory()) {
+        for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+          writersByPath.getOrDefault(path.substring(0, end), List.of()).forEach(writers::set);
+        }
       }
-      // '0' follows '/', so this range is everything below the path.
-      writersByPath
-          .subMap(path + "/", path + "0")
-          .values()
-          .forEach(below -> below.forEach(writers::set));
+      if (!output.hasDirectory()) {
+        addWritersWithin(writersByPath, path, writers);
+        if (includesDirectories) {
+          addWritersWithin(writersByDirectory, path, writers);
+        }
+      }
     }
     writers.clear(task);
     return writers;
+  }
+
+  private static void addWritersWithin(
+      NavigableMap<String, List<Integer>> index, String path, BitSet writers) {
+    index.getOrDefault(path, List.of()).forEach(writers::set);
+    // '0' follows '/', so this range is everything below the path.
+    index.subMap(path + "/", path + "0").values().forEach(below -> below.forEach(writers::set));
   }
 
   private static List<FileEntry> getOutputs(TaskState state) {
@@ -67,7 +86,6 @@ final class OutputWriters {
     return TaskStates.getLatestAttempt(state).getResult().getSaved().getBundle().getEntriesList();
   }
 
-  /** Any number of tasks may create one directory. */
   private static Stream<String> listPaths(List<FileEntry> outputs) {
     return outputs.stream().filter(output -> !output.hasDirectory()).map(FileEntry::getPath);
   }

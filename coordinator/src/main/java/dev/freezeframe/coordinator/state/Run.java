@@ -289,7 +289,8 @@ public final class Run {
 
   /** Like {@link #findOtherWriters}, for a failed task too, and with nested paths. */
   public BitSet findOverlappingWriters(int task) {
-    return outputWriters.findOverlappingWriters(task, getTask(task));
+    return outputWriters.findOverlappingWriters(
+        task, getTask(task), graph.getPlan().getSettings().getOrdersDirectoryWrites());
   }
 
   /** Returns whether some task can still finish without a failed one being restarted. */

@@ -245,6 +245,7 @@ final class RunPlanner {
               .setWorkspace(workspace)
               .setOrdersUnobservedReads(true)
               .setMergesDyndepDependencies(true)
+              .setOrdersDirectoryWrites(true)
               .setMaxJobCount(options.maxJobCount());
           return plan;
         });
