@@ -26,8 +26,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -57,6 +59,12 @@ public final class OutputPublisher {
   private final Set<String> editedPaths = new TreeSet<>();
   private Optional<PatchGuard> patchGuard = Optional.empty();
   private boolean trustsFileDigests;
+
+  /** The tasks in whose sandboxes exec has run, or that a restart has changed. */
+  private final BitSet irregularTasks = new BitSet();
+
+  /** A task has written several files, and so may be a nested build that compares times. */
+  private boolean mayHaveNestedBuild;
 
   /**
    * @param logFile that of {@link NinjaLog}
@@ -202,8 +210,17 @@ public final class OutputPublisher {
   }
 
   /** Applies the selected changes. Deletions come last, so a failure loses no moved file. */
-  public void writeChanges() throws IOException {
-    List<LocalChange> writes = OutputTimes.clampTimes(stageSubmittedFiles());
+  public void writeChanges(long submissionTimeMs) throws IOException {
+    OptionalLong editTimeNanos =
+        mayHaveNestedBuild
+            ? digests.findFirstEditTime(
+                TimeUnit.MILLISECONDS.toNanos(submissionTimeMs),
+                path ->
+                    acceptedChanges.findChange(path).isEmpty()
+                        && !Path.of(path).equals(logFile)
+                        && !path.contains("/.git/"))
+            : OptionalLong.empty();
+    List<LocalChange> writes = OutputTimes.clampTimes(stageSubmittedFiles(), editTimeNanos);
     try (RestrictedOutputs restricted = new RestrictedOutputs(stateDirectory)) {
       restricted.recordChanges(writes.stream().map(LocalChange::entry).toList());
       patchGuard
@@ -231,6 +248,29 @@ public final class OutputPublisher {
         }
       }
     }
+  }
+
+  /**
+   * Keeps a nested build from reusing what {@code exec} or a restart's override has caused. Call it
+   * after the digests of the outputs have been confirmed.
+   */
+  public void markIrregularFiles() throws IOException {
+    for (LocalChange change : acceptedChanges.listWrites()) {
+      String path = change.entry().getPath();
+      FileEntry original = submitted.getVersion(path);
+      // The user's files are sources, whose readers must see that they have changed.
+      if (change.entry().hasFile()
+          && change.task() >= 0
+          && irregularTasks.get(change.task())
+          && (original.getDeleted()
+              || change.getFile().startsWith(buildDirectory)
+              || hasSameContent(original, getEarlierVersion(path)))) {
+        digests.backdateOutput(change.getFile());
+      }
+    }
+    // The descendants have seen another version, so the next build takes these for edited ones.
+    execDependentPaths.forEach(
+        path -> digests.replaceDigest(Path.of(path), Digest.getDefaultInstance()));
   }
 
   public void reportWithheldFiles(Consumer<String> printLine) {
@@ -327,6 +367,15 @@ public final class OutputPublisher {
           result.getTouchedByExec()
               || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
       execDependentTasks.set(result.getTask(), dependsOnExec);
+      irregularTasks.set(result.getTask(), result.getTouchedByExec() || result.getOverridden());
+      mayHaveNestedBuild |=
+          result.getOutputsList().stream()
+                  .filter(
+                      output ->
+                          output.hasFile()
+                              && !output.getPath().equals(result.getEdge().getDepfile()))
+                  .count()
+              > 1;
       BitSet ancestors = result.getFailed() ? findAncestors(result, resultsByTask) : new BitSet();
       for (int index = 0; index < result.getOutputsCount(); index++) {
         FileEntry output = result.getOutputs(index);

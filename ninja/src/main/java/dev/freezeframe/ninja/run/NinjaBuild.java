@@ -480,7 +480,7 @@ public final class NinjaBuild {
         new BuildView(submittedFiles, new LocalFileView(digests)),
         publisher.getRevertedEdges());
     saveState();
-    publisher.writeChanges();
+    publisher.writeChanges(submission.getSubmissionTimeMs());
     submission =
         submission.toBuilder()
             .clearPending()
@@ -566,7 +566,7 @@ public final class NinjaBuild {
     if (!isLogAnOutput) {
       log.invalidateOutputs(results);
     }
-    publisher.writeChanges();
+    publisher.writeChanges(submission.getSubmissionTimeMs());
     if (isLogAnOutput) {
       log.invalidateOutputs(results);
     }
@@ -576,6 +576,7 @@ public final class NinjaBuild {
         .flatMap(staged -> staged.result().getOutputsList().stream())
         .filter(FileEntry::hasFile)
         .forEach(output -> digests.confirmOutput(resolvePath(output), output));
+    publisher.markIrregularFiles();
   }
 
   private void recordResults(

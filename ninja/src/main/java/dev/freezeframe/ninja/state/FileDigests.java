@@ -16,13 +16,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * The digests of files as one run sees them. The first digest of a file holds for the whole run, so
@@ -31,6 +34,12 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class FileDigests implements DigestSource {
   /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
   private static final byte PACK_KEY_VERSION = 3;
+
+  /** One offset for all backdated files keeps their order. */
+  private static final long BACKDATING_NANOS = Duration.ofDays(50 * 365).toNanos();
+
+  /** Some tools take the time 0 for that of a missing file. */
+  private static final long MIN_BACKDATED_TIME_NANOS = Duration.ofDays(1).toNanos();
 
   private static final long BOOT_HASH = readBootHash();
 
@@ -86,8 +95,11 @@ public final class FileDigests implements DigestSource {
 
   /** Returns the first digest of the file in this run, which is usually {@code digest}. */
   public Digest recordDigest(FileStatus file, Digest digest) {
+    HashedFile seen =
+        previous.getFilesOrDefault(file.path().toString(), HashedFile.getDefaultInstance());
     HashedFile hashed =
         describeFile(file, digest, file.isStableSince(startTime))
+            .setIsBackdated(seen.getIsBackdated() && seen.getDigest().equals(digest))
             .setMinModifiedTimeNs(selectMinModifiedTime(file, digest))
             .build();
     HashedFile first = files.putIfAbsent(file.path().toString(), hashed);
@@ -133,9 +145,40 @@ public final class FileDigests implements DigestSource {
     }
   }
 
+  /** Sets {@code is_backdated} for the version of {@code file} that the run has written. */
+  public void backdateOutput(Path file) {
+    files.computeIfPresent(
+        file.toString(), (_, hashed) -> hashed.toBuilder().setIsBackdated(true).build());
+  }
+
+  /**
+   * Returns the oldest modification time after {@code startTimeNanos} of the files that pass {@code
+   * isSource} and have been modified since the run has seen them.
+   */
+  public OptionalLong findFirstEditTime(long startTimeNanos, Predicate<String> isSource) {
+    return files.entrySet().parallelStream()
+        .filter(entry -> isSource.test(entry.getKey()))
+        .mapToLong(
+            entry -> {
+              try {
+                long timeNanos = FileStatus.readStatus(Path.of(entry.getKey())).modifiedTimeNanos();
+                return timeNanos == entry.getValue().getModifiedTimeNs() ? 0 : timeNanos;
+              } catch (IOException _) {
+                // A deleted file has no time to compare.
+                return 0;
+              }
+            })
+        .filter(timeNanos -> timeNanos > startTimeNanos)
+        .min();
+  }
+
   /** Returns the modification time that tasks see. The digest of {@code file} must be known. */
   public long getSubmittedTimeNanos(FileStatus file) {
-    long minTimeNanos = requireNonNull(files.get(file.path().toString())).getMinModifiedTimeNs();
+    HashedFile hashed = requireNonNull(files.get(file.path().toString()));
+    if (hashed.getIsBackdated()) {
+      return Math.max(MIN_BACKDATED_TIME_NANOS, file.modifiedTimeNanos() - BACKDATING_NANOS);
+    }
+    long minTimeNanos = hashed.getMinModifiedTimeNs();
     return minTimeNanos == 0
         ? file.modifiedTimeNanos()
         : Math.max(minTimeNanos, file.modifiedTimeNanos());

@@ -2,6 +2,7 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.protocol.BuildState;
@@ -549,6 +550,21 @@ class NinjaSourceEditsIT {
     }
 
     assertThat(source).hasContent("1-a edited");
+  }
+
+  @Test
+  @KnownIssue("patch-of-own-file-repeated")
+  void edgeThatExtractsOnceDoesNotPatchTwice() throws IOException {
+    project.writeManifest(
+        """
+        build stamp: sh
+          c = touch stamp; cd ..; test -e source || echo a > source; sed -i s/^/patched-/ source
+        """);
+    project.buildTargets();
+
+    var _ = project.runNinja("--rebuild");
+
+    assertThat(project.directory().resolve("source")).hasContent("patched-a");
   }
 
   @Test

@@ -1,0 +1,94 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.KnownIssue;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A nested build, which compares modification times, keeps no output of other sources. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class NinjaNestedBuildsIT {
+  private static final String NESTED_BUILD =
+      "test object -nt ../source || { cat ../source; printenv SUFFIX; true; } > object";
+
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+
+  private final NinjaProject project = new NinjaProject(cluster);
+
+  @BeforeEach
+  void writeProject() throws IOException {
+    project.runScript("mkdir .git; printf local > source; touch -d '1 minute ago' source");
+    project.writeManifest(
+        """
+        build first: sh
+          c = touch first
+        build stamp: sh first
+          c = %s; touch stamp
+        """
+            .formatted(NESTED_BUILD));
+  }
+
+  @Test
+  void nextBuildUndoesAnOverriddenVariable() {
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "stamp", "--env", "SUFFIX=-experiment");
+    project.resumeAndAttach(run);
+    assertThat(project.resolveOutput("object")).hasContent("local-experiment");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "stamp"})
+  void nextBuildUndoesAnEditThroughExec(String task) {
+    TestRun run = project.runUntilTask(task);
+    cluster
+        .getCli()
+        .run("exec", run.id(), task, "--", "sh", "-c", "echo experiment > ../source")
+        .expectSuccess();
+    project.resumeAndAttach(run);
+    assertThat(project.resolveOutput("object")).hasContent("experiment");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  @Test
+  void localBuildFollowsAnEditDuringTheRun() throws IOException {
+    TestRun run = project.submitPaused();
+    project.writeFile("source", "edited");
+    project.resumeAndAttach(run);
+    assertThat(project.resolveOutput("object")).hasContent("local");
+
+    project.runScript("cd build; " + NESTED_BUILD);
+
+    assertThat(project.resolveOutput("object")).hasContent("edited");
+  }
+
+  @Test
+  @KnownIssue("plain-ninja-keeps-overridden-nested-output")
+  void localBuildUndoesAReplacedSource() throws IOException {
+    TestRun run = project.submitPaused();
+    Path replacement = project.writeFile("replacement", "experiment");
+    run.runJson("restart", "stamp", "--source", "source=" + replacement);
+    project.resumeAndAttach(run);
+
+    project.runScript("cd build; " + NESTED_BUILD);
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+}
