@@ -67,10 +67,18 @@ public final class PatchRecords {
     }
   }
 
-  /** Copies {@code file}, which has the content of {@code original}. */
+  /** Copies the staged {@code file}, which has the content of {@code original} and any mode. */
   public void addContent(FileEntry original, Path file) throws IOException {
     FileMetadata.setPermissions(Files.createDirectories(originalsDirectory), DIRECTORY_MODE);
-    AtomicFiles.replaceFile(resolveContent(original.getFile()), copy -> Files.copy(file, copy));
+    int mode = FileMetadata.readMode(file);
+    boolean hasChangedMode = FileMetadata.grantOwnerAccess(file);
+    try {
+      AtomicFiles.replaceFile(resolveContent(original.getFile()), copy -> Files.copy(file, copy));
+    } finally {
+      if (hasChangedMode) {
+        FileMetadata.setPermissions(file, mode);
+      }
+    }
   }
 
   /** Returns a temporary file with the content and the mode of the regular {@code original}. */

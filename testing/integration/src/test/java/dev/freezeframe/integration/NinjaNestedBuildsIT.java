@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A nested build, which compares modification times, keeps no output of other sources. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -52,12 +52,15 @@ class NinjaNestedBuildsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"first", "stamp"})
-  void nextBuildUndoesAnEditThroughExec(String task) {
-    TestRun run = project.runUntilTask(task);
+  @CsvSource({"first, true", "stamp, cp ../source object"})
+  void nextBuildUndoesAnEditThroughExec(String task, String command) {
+    TestRun run = project.submitPaused();
+    run.runJson("break", task, "--at", "after", "--once");
+    run.resumeThroughApi();
+    run.waitUntilFrozen();
     cluster
         .getCli()
-        .run("exec", run.id(), task, "--", "sh", "-c", "echo experiment > ../source")
+        .run("exec", run.id(), task, "--", "sh", "-c", "echo experiment > ../source; " + command)
         .expectSuccess();
     project.resumeAndAttach(run);
     assertThat(project.resolveOutput("object")).hasContent("experiment");
