@@ -17,6 +17,9 @@ import java.util.SequencedSet;
 final class BlobIndex {
   private static final int MAX_REMEMBERED_EVICTIONS = 1024;
 
+  /** The heap of a further reference to a blob: a digest of its own, in the sets of a save. */
+  private static final int RESERVATION_MEMORY_BYTES = 192;
+
   private final Map<Digest, StoredBlob> blobs = new HashMap<>();
   private final Map<Digest, Integer> referenceCounts = new HashMap<>();
 
@@ -24,6 +27,7 @@ final class BlobIndex {
   private final SequencedSet<Digest> evictable = new LinkedHashSet<>();
 
   private final SequencedSet<Digest> evicted = new LinkedHashSet<>();
+  private long totalReferenceCount;
   private long totalBytes;
   private long evictableBytes;
 
@@ -52,15 +56,24 @@ final class BlobIndex {
   /** The blob need not be stored yet. */
   synchronized void addReference(Digest digest) {
     referenceCounts.merge(digest, 1, Integer::sum);
+    totalReferenceCount++;
     unmarkEvictable(digest);
   }
 
   synchronized void removeReference(Digest digest) {
+    totalReferenceCount--;
     if (referenceCounts.computeIfPresent(digest, (_, count) -> count == 1 ? null : count - 1)
             == null
         && blobs.containsKey(digest)) {
       markEvictable(digest);
     }
+  }
+
+  /** Estimates the heap that the pinned and reserved blobs take, here and in their users. */
+  synchronized long estimateReferencedMemoryBytes() {
+    long blobCount = referenceCounts.size();
+    return blobCount * PinnedBundles.BLOB_MEMORY_BYTES
+        + (totalReferenceCount - blobCount) * RESERVATION_MEMORY_BYTES;
   }
 
   synchronized boolean isReferenced(Digest digest) {

@@ -339,6 +339,10 @@ public final class BlobStore implements BlobSource {
     index.addReference(digest);
   }
 
+  long estimateReferencedMemoryBytes() {
+    return index.estimateReferencedMemoryBytes();
+  }
+
   void removeReference(Digest digest) {
     index.removeReference(digest);
   }

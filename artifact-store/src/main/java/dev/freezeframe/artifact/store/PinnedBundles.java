@@ -51,6 +51,12 @@ public final class PinnedBundles implements Closeable {
   /** The heap of one element of a pin's list of blobs. */
   private static final int REFERENCE_MEMORY_BYTES = 4;
 
+  /** A save of fewer blobs takes too little heap to be refused before its pin. */
+  private static final int MIN_LIMITED_SAVE_BLOB_COUNT = 10_000;
+
+  /** Saves in progress may exceed the capacity of the pins by a fifth, to 80% of the heap. */
+  private static final int CAPACITY_TO_EXCESS_RATIO = 5;
+
   private record Pin(List<Digest> blobs, long revision, long pinnedNanos) {}
 
   private static final class PinnedBlob {
@@ -156,6 +162,22 @@ public final class PinnedBundles implements Closeable {
         throw new IOException("the pin log has a record of an unknown kind");
       }
       releasePin(pins.remove(record.getUnpinnedBundleId()));
+    }
+  }
+
+  /**
+   * Must precede each blob that a save adds to {@code reservation}. Saves could otherwise exhaust
+   * the heap before any of them reaches the check of its pin.
+   */
+  public void checkSaveMemory(Reservation reservation) throws IOException {
+    int blobCount = reservation.getBlobCount();
+    if (blobCount >= MIN_LIMITED_SAVE_BLOB_COUNT
+        && store.estimateReferencedMemoryBytes() - memoryCapacityBytes
+            > memoryCapacityBytes / CAPACITY_TO_EXCESS_RATIO) {
+      throw new IOException(
+          ("the index of over %d files does not fit in the worker's heap beside that of its saved files"
+                  + " and other saves; delete runs, raise -Xmx, or put the files in an archive")
+              .formatted(blobCount));
     }
   }
 

@@ -41,6 +41,10 @@ public final class Reservation implements AutoCloseable {
     }
   }
 
+  synchronized int getBlobCount() {
+    return digests.size();
+  }
+
   private synchronized List<Digest> listBlobs() {
     return List.copyOf(digests);
   }

@@ -57,6 +57,7 @@ final class BundleReceiver {
           }
           return pins.pinBundle(frame.getPin());
         }
+        pins.checkSaveMemory(reservation);
         receiveBlob(frame, reservation);
       }
     }

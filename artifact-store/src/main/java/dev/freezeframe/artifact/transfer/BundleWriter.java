@@ -59,6 +59,7 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   }
 
   private Digest addLargeFile(Path file, long sizeBytes) throws IOException {
+    pins.checkSaveMemory(reservation);
     try (FileChannel input = FileChannel.open(file, NOFOLLOW_LINKS);
         PendingBlob.InFile copy = store.createPendingFile(sizeBytes)) {
       MessageDigest hash = Digests.createHash();
@@ -78,6 +79,7 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
 
   @Override
   public Digest addContent(ByteString content) throws IOException {
+    pins.checkSaveMemory(reservation);
     Digest digest = store.addContent(content, reservation);
     blobs.add(digest);
     return digest;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.transfer.BundleWriter;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
@@ -341,6 +342,37 @@ class BlobStoreTest {
     pinBlob("third", 100);
 
     assertThat(listBundleIds()).containsExactly("third");
+  }
+
+  @Test
+  void refusesALargeSaveThatDoesNotFitInTheHeapBesideConcurrentOnes() throws IOException {
+    int blobCount = 12_000;
+    pins.close();
+    pins =
+        new PinnedBundles(
+            store,
+            Incarnation.getDefaultInstance(),
+            () -> {},
+            (long) blobCount * PinnedBundles.BLOB_MEMORY_BYTES);
+    try (var first = new BundleWriter(store, pins);
+        var second = new BundleWriter(store, pins);
+        var small = new BundleWriter(store, pins)) {
+      addSmallBlobs(first, "first", blobCount);
+
+      assertThatThrownBy(() -> addSmallBlobs(second, "second", blobCount))
+          .hasMessageContaining("heap");
+      addSmallBlobs(small, "small", 100);
+    }
+    try (var retry = new BundleWriter(store, pins)) {
+      addSmallBlobs(retry, "second", blobCount);
+    }
+  }
+
+  private static void addSmallBlobs(BundleWriter writer, String prefix, int blobCount)
+      throws IOException {
+    for (int index = 0; index < blobCount; index++) {
+      writer.addContent(ByteString.copyFromUtf8(prefix + index));
+    }
   }
 
   @Test
