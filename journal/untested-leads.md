@@ -8,7 +8,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - `test -e F || cp` replaces an unedited earlier output that is excluded from the upload.
 - A patching edge runs again on its own result when another file that it read changes.
 - A kept edit was overwritten once, in the build after a failed rerun had deleted the edge's stamp.
-- A holder that the leader reaches, but other workers do not, counts as a readable copy.
 - Cached Ninja layers are reused without another verification.
 - A download of selected paths does not name a kept output whose restart has changed only its executable bit.
 - `restart --input d` omits a new local file below the source `d/sub` without a notice.
@@ -18,13 +17,11 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 ## Could hang or refuse
 
-- A disk on which only `fsync` blocks is not detected as stalled. An upload to a worker with a stalled disk waits 2 minutes per try.
 - Moves away from a partition can use up their three restarts on other workers of the same machine.
-- A drain may never end if the machine has the last, damaged copy of a bundle, or if the other holder accepts no connection.
 - A replica whose disk blocks `write` seems to answer no status query. One that installs a snapshot of a joint configuration may never
   announce the new members. A replacement that is prepared from a stopped replica whose peers were all replaced may never become ready.
-- A pin log that is larger than the free space after a restart may block saves. The first start after an upgrade has no reserve file.
-- Memory has no complete budget for inbound channels or for concurrent saves of large trees on a worker.
+- The first start after an upgrade from a release without a reserve file may fail on a full disk.
+- Memory has no complete budget for inbound channels on a worker.
 - A merged manifest drops the marks of dyndep dependencies (`PlanRevision`), so a later restart that reverses one may fail the run.
 - A signal from outside an observed task, or the exit signal of a raw `clone`, may fail one of its calls with `EINTR` unnoticed.
 - An unreadable output blocks the upload from a second build directory in the same work tree.

@@ -3,7 +3,7 @@ package dev.freezeframe.artifact.store;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** File operations that the JDK lacks. They affect speed and space only, never durability. */
+/** File operations that the JDK lacks. None of them makes anything durable. */
 public interface FileAdvisor {
   /** Gives no advice. */
   FileAdvisor NONE = (_, _, _) -> {};
@@ -18,6 +18,12 @@ public interface FileAdvisor {
 
   /** Applies {@code advice} to the first {@code lengthBytes} of {@code file}. */
   void applyAdvice(Path file, long lengthBytes, Advice advice) throws IOException;
+
+  /**
+   * Throws {@link java.io.SyncFailedException} if a write-back of {@code file} has failed and
+   * nobody has received that error yet. Starts no write-back.
+   */
+  default void checkWriteback(Path file) throws IOException {}
 
   /** Allocates the blocks of an empty file, and returns whether the file system did so. */
   default boolean tryPreallocate(Path file, long sizeBytes) throws IOException {

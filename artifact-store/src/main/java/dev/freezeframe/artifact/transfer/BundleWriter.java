@@ -45,9 +45,13 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
 
   @Override
   public Digest addFile(Path file, long sizeBytes) throws IOException {
-    return BlobStore.isSmall(sizeBytes)
-        ? addSmallFile(file, sizeBytes)
-        : addLargeFile(file, sizeBytes);
+    Digest digest =
+        BlobStore.isSmall(sizeBytes)
+            ? addSmallFile(file, sizeBytes)
+            : addLargeFile(file, sizeBytes);
+    // A page that the kernel has failed to write, and then evicted, can read as zeros.
+    store.getFileAdvisor().checkWriteback(file);
+    return digest;
   }
 
   private Digest addSmallFile(Path file, long sizeBytes) throws IOException {

@@ -83,6 +83,20 @@ final class FaultyDisk implements AutoCloseable {
         """);
   }
 
+  /** Makes a block whose write-back has failed read as zeros, instead of failing the read. */
+  void exposeUnwrittenBlocks() {
+    expectSuccess("mount -o remount,dioread_lock \"$1\"");
+  }
+
+  /** Reports an error in the metadata, after which the file system refuses every write. */
+  void makeReadOnly() {
+    expectSuccess(
+        """
+        mount -o remount,errors=remount-ro "$1"
+        echo test > "/sys/fs/ext4/$(basename "$(findmnt -no SOURCE "$1")")/trigger_fs_error"
+        """);
+  }
+
   /** Makes every write block, or lets them continue. */
   void setStalled(boolean isStalled) {
     expectSuccess("fsfreeze %s \"$1\"".formatted(isStalled ? "--freeze" : "--unfreeze"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -23,11 +24,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a node confirms after a failed fsync survives the loss of its page cache. */
 class NodeDiskFaultIT {
   private static final String WORKER = "worker-1";
+  private static final List<String> TASKS = List.of("first", "second");
 
   @RegisterExtension
   final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2, "--slots", 1);
 
   @TempDir Path backingDirectory;
+  @TempDir Path markerDirectory;
 
   @Test
   void commitAfterAFailedFsyncOfTheRaftLogIsDurable() throws IOException {
@@ -84,6 +87,70 @@ class NodeDiskFaultIT {
             .isTrue();
       }
     }
+  }
+
+  @Test
+  void outputWhoseWritebackHasFailedIsNotSaved() throws IOException {
+    try (FaultyDisk disk = moveToFaultyDisk(WORKER)) {
+      disk.exposeUnwrittenBlocks();
+      TaskProbe probe = cluster.createProbe();
+      TestRun run =
+          submitOnEachWorker(
+              probe,
+              "wait_for_gate write; yes | head -c 4000000 > %1$s; touch %2$s/%1$s; wait_for_gate end");
+      disk.failWriteback();
+      probe.openGate("write");
+      waitUntil("the outputs are written", () -> TASKS.stream().allMatch(this::hasMarker));
+      // Unlike an fsync of the output, this leaves its error unreported.
+      disk.dropCachedPages();
+      disk.restoreWriteback();
+
+      probe.openGate("end");
+
+      run.waitUntilSucceeded();
+      for (String task : TASKS) {
+        assertThat(run.readArtifact(task).equals("y\n".repeat(2_000_000))).as(task).isTrue();
+      }
+    }
+  }
+
+  /** As on a Btrfs without space for metadata, a write fails although space is reported as free. */
+  @Test
+  void resultIsDiscardedIfTheWorkersOwnWriteHasLackedSpace() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    TestRun run = submitOnEachWorker(probe, "wait_for_gate write; echo > %1$s");
+    Path probeFile = cluster.getDirectory().resolve(WORKER).resolve("data/write-probe");
+    waitUntil(
+        "the worker's probe writes to /dev/full",
+        () -> CommandRunner.forProgram("ln").run("-s", "/dev/full", probeFile).exitCode() == 0);
+    waitUntil(
+        "the worker has noticed", () -> cluster.readNodeLog(WORKER).contains("disk space is low"));
+
+    probe.openGate("write");
+
+    run.waitUntilSucceeded();
+    assertThat(hasSecondAttempt(run)).isTrue();
+  }
+
+  /** {@code commandFormat} gets the name of the task and its output, and the marker directory. */
+  private TestRun submitOnEachWorker(TaskProbe probe, String commandFormat) {
+    TestWorkflow workflow = cluster.createWorkflow();
+    for (String task : TASKS) {
+      workflow
+          .addTask(task, probe.createCommand(commandFormat.formatted(task, markerDirectory)))
+          .outputs(task);
+    }
+    TestRun run = workflow.submit();
+    TASKS.forEach(probe::waitForStart);
+    return run;
+  }
+
+  private boolean hasMarker(String task) {
+    return Files.exists(markerDirectory.resolve(task));
+  }
+
+  private static boolean hasSecondAttempt(TestRun run) {
+    return run.listTasks().values().stream().anyMatch(task -> task.path("attempt").asInt() > 1);
   }
 
   @Test

@@ -167,9 +167,25 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
-    Termination termination = applyFullDisk(checkTermination(reported));
+    Termination termination = applyFullDisk(applyBrokenDisk(checkTermination(reported)));
     return findRecorder()
         .map(recorder -> Terminations.applyInterference(termination, recorder))
+        .orElse(termination);
+  }
+
+  /** A failure that leaves nothing to save would not otherwise reveal that the disk has failed. */
+  private Termination applyBrokenDisk(Termination termination) {
+    if (Terminations.isSuccess(termination) || termination.getCause() == Termination.Cause.LOST) {
+      return termination;
+    }
+    return storage
+        .getDiskMonitor()
+        .findDiskFailure()
+        .map(
+            failure ->
+                termination.toBuilder()
+                    .mergeFrom(Terminations.describeException(failure, Termination.Cause.LOST))
+                    .build())
         .orElse(termination);
   }
 

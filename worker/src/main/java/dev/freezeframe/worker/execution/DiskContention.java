@@ -93,6 +93,10 @@ final class DiskContention {
     users.remove(user.attempt, user);
   }
 
+  boolean hasUsers() {
+    return !users.isEmpty();
+  }
+
   /** The disk has become nearly full, or full. Does not block. */
   void onShortageBegun() {
     // The attempt that fills a disk often deletes its files before it ends.

@@ -8,7 +8,10 @@ import dev.freezeframe.worker.observation.AllocationObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,7 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Space can run out and be freed again between two checks. So the disk also counts as full if
  * the machine's writes and the observed tasks' {@code fallocate} calls since a check could have
- * taken what was free then.
+ * taken what was free then. It does too if a probe write lacks space, since the reported free space
+ * reflects neither a quota nor the metadata space of Btrfs.
  */
 final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   private enum Level {
@@ -56,6 +60,9 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   /** The worker does not learn when an announced allocation has executed. */
   private static final Duration PROJECTION_LIFETIME = Duration.ofSeconds(1);
 
+  private static final String PROBE_FILE_NAME = "write-probe";
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+
   private final StoreSpace space;
   private final Path directory;
   private final DiskContention contention = new DiskContention(this, DiskContention.WAIT_TIMEOUT);
@@ -66,6 +73,8 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   private final Semaphore checkRequests = new Semaphore(0);
   private Consumer<Boolean> listener = _ -> {};
   private boolean lowOnSpace;
+  private boolean probeLacksSpace;
+  private long lastProbeNanos = System.nanoTime();
   private Level level = Level.SUFFICIENT;
   private long lastFreeBytes;
 
@@ -182,6 +191,40 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     contention.onDiskFull(startNanos);
   }
 
+  /** Returns the error of a file system that has become read-only or has shut down. Blocks. */
+  Optional<IOException> findDiskFailure() {
+    try {
+      Files.setLastModifiedTime(directory, FileTime.from(Instant.now()));
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e).filter(failure -> Terminations.mentionsBrokenDisk(failure.toString()));
+    }
+  }
+
+  /** Probes only while the worker has attempts, or until a shortage has ended. */
+  private void probeSpace() {
+    long startNanos = System.nanoTime();
+    if (startNanos - lastProbeNanos < PROBE_INTERVAL.toNanos()
+        || !(probeLacksSpace || contention.hasUsers())) {
+      return;
+    }
+    lastProbeNanos = startNanos;
+    Path file = directory.resolve(PROBE_FILE_NAME);
+    try {
+      try {
+        Files.write(file, new byte[1]);
+      } finally {
+        Files.deleteIfExists(file);
+      }
+      probeLacksSpace = false;
+    } catch (IOException e) {
+      probeLacksSpace = Terminations.mentionsFullDisk(e.toString());
+    }
+    if (probeLacksSpace) {
+      recordUnseenShortage(startNanos);
+    }
+  }
+
   @Override
   public long getMinFileBytes() {
     return minFileBytes;
@@ -213,6 +256,7 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     } catch (IOException e) {
       LOGGER.atWarn().setCause(e).log("cannot evict cached blobs");
     }
+    probeSpace();
     long freeBytes = measureFreeBytes();
     reportLowSpace(freeBytes);
     if (checkRequests.tryAcquire(getCheckIntervalMs(freeBytes), TimeUnit.MILLISECONDS)) {
@@ -229,7 +273,8 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
 
   private void reportLowSpace(long freeBytes) {
     boolean isLow =
-        space.getFreeBytes()
+        probeLacksSpace
+            || space.getFreeBytes()
                 < Math.max(space.getHeadroomBytes() / 2, space.getRequiredRewriteBytes())
             || (minFileBytes > 0 && freeBytes < NEARLY_FULL_DISK_BYTES);
     if (isLow != lowOnSpace) {

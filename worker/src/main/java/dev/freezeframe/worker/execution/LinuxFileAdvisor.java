@@ -2,7 +2,9 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ErrnoException;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.file.Path;
 
 /** The blob store's file operations as Linux system calls. */
@@ -14,6 +16,19 @@ final class LinuxFileAdvisor implements FileAdvisor {
       switch (advice) {
         case WRITE_BACK -> descriptor.startWriteback(lengthBytes);
         case WRITE_BACK_AND_DROP -> descriptor.dropCachedPages(lengthBytes);
+      }
+    }
+  }
+
+  @Override
+  public void checkWriteback(Path file) throws IOException {
+    try (Descriptor descriptor = Descriptor.openFile(file, Descriptor.Access.READ)) {
+      try {
+        descriptor.awaitWriteback();
+      } catch (ErrnoException e) {
+        if (!e.isRefusal()) {
+          throw new SyncFailedException("a write-back of " + file + " failed: " + e.getMessage());
+        }
       }
     }
   }

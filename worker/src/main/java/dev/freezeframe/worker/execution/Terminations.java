@@ -124,6 +124,10 @@ final class Terminations {
     return mentionsAny(text, "No space left on device", "Disk quota exceeded");
   }
 
+  static boolean mentionsBrokenDisk(String text) {
+    return mentionsAny(text, "Read-only file system", "Input/output error");
+  }
+
   /** Java exposes an errno only through the text of {@code strerror}. */
   private static boolean mentionsAny(String text, String... errors) {
     return Arrays.stream(errors).anyMatch(text::contains);

@@ -31,6 +31,7 @@ public final class Descriptor implements AutoCloseable {
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int FALLOC_FL_PUNCH_HOLE = 2;
   private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
 
   /** How a file is opened. */
@@ -168,6 +169,11 @@ public final class Descriptor implements AutoCloseable {
   /** Asks the kernel to start writing the dirty pages among the first {@code lengthBytes}. */
   public void startWriteback(long lengthBytes) {
     SystemCall.SYNC_FILE_RANGE.tryInvoke(getNumber(), 0, lengthBytes, SYNC_FILE_RANGE_WRITE);
+  }
+
+  /** Waits for the write-back in progress, and throws the error of any that has failed. */
+  public void awaitWriteback() throws ErrnoException {
+    SystemCall.SYNC_FILE_RANGE.invoke(getNumber(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE);
   }
 
   /** Syncs the whole file system, and ignores the write-back error that this reports. */

@@ -1,0 +1,9 @@
+# Leads that turned out to be no bug
+
+Each was tried on the real system.
+
+- **A holder that the leader reaches, but other workers do not, counts as a readable copy.** It does. With the other copy gone and new connections to the holder dropped, the consumer
+  still waited after 120 s, and its status said "worker-4 cannot connect to worker-1". No result is wrong, and
+  [the manual](../docs/concepts/channels.md#partitions-between-workers) states this wait for the end of the partition.
+- **An upload to a worker with a stalled disk waits 2 minutes per try.** With `fsync` blocked on one of three workers, four submissions succeeded after 121, 1, 1 and 1 s.
+  The retry and the later uploads avoid that worker.
