@@ -13,8 +13,10 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Turns files into Merkle trees. Symbolic links are recorded and not followed. Not thread-safe. */
@@ -30,6 +32,9 @@ public final class TreeScanner {
 
   /** A file that is named by itself and again through its directory is read once. */
   private final Map<Path, FileEntry> scannedEntries = new HashMap<>();
+
+  /** The files that {@link #scanPaths} was given. If there are any, only their entries are kept. */
+  private final Set<Path> namedFiles = new HashSet<>();
 
   private int depth;
 
@@ -52,6 +57,9 @@ public final class TreeScanner {
    * Returns one entry for each accepted one of {@code paths}, which are relative to {@code root}.
    */
   public List<FileEntry> scanPaths(Path root, List<String> paths) throws IOException {
+    if (depth == 0) {
+      paths.forEach(path -> namedFiles.add(root.resolve(path)));
+    }
     List<FileEntry> entries = new ArrayList<>();
     for (String path : paths) {
       Path file = root.resolve(path);
@@ -71,7 +79,9 @@ public final class TreeScanner {
       } catch (AccessDeniedException _) {
         throw new InvalidTreeException(file + " is not readable");
       }
-      scannedEntries.put(file, entry);
+      if (namedFiles.isEmpty() || namedFiles.contains(file)) {
+        scannedEntries.put(file, entry);
+      }
     }
     return entry.toBuilder().setPath(entryPath).build();
   }
