@@ -1,13 +1,15 @@
-# A test without DEPENDS fails before the earlier test that writes its file
+# A test without DEPENDS failed before the earlier test that writes its file
 
-**Open.** Found by a model tester.
+**Found by** a model tester.
 
-**How it shows.** A test checks the file of an earlier one. If that file is missing or left from a failed run, the test fails although `ctest`
-passes. The failure can end the run before the writer finishes, so the next command can fail too. `DEPENDS` or the target `test` avoids it.
+**How it showed.** A test checks the file of an earlier one. If that file was missing or left from a failed run, the test failed although `ctest`
+passes. The failure could end the run before the writer finished, so the next command could fail too.
 
-**Cause.** Only a success is [ordered and repeated](current-ctest-passes-on-outdated-file.md). A failure has no observations, and ends the run at once.
+**Cause.** Only a success was [ordered and repeated](current-ctest-passes-on-outdated-file.md). A failure had no observations, and ended the run at once.
 
-**Not attempted.** A fix has to record the reads of a failure and hide it until the earlier tests have ended. Repeating every failed test
-without its observations would let a flaky test pass.
+**Fix.** The worker adds the IDs of the observed paths to a test's failure. Once all earlier tests have ended, `InferredOrder.checkFailures` repeats the test after those
+that have changed one of these paths. Only otherwise does the failure end the run. Repeating every failed test would let a flaky one pass.
 
-**Test.** `TestVerdictIT.testWithoutDependsDoesNotFailWithTheFileOfAnEarlierRun`, expected to fail.
+**Cost.** A failure ends the run only after the earlier tests, and later ones start meanwhile. A first failure is visible until then, and `--on-failure freeze` freezes at it.
+
+**Tests.** `TestVerdictIT.testWithoutDependsDoesNotFailWithTheFileOfAnEarlierRun` and the three after it.

@@ -73,6 +73,10 @@ final class SpecificationBuilder {
           .setWorkspace(run.graph().getPlan().getSettings().getWorkspace())
           .setEdge(plan.getEdge())
           .addAllDeclaredInputs(listDeclaredInputs(plan))
+          .setLimitsHardLinkCopies(
+              run.tasks().get(task).getEarlierList().stream()
+                  .noneMatch(
+                      earlier -> earlier.getResult().getTermination().getSeparatedHardLinks()))
           .addAllLayerKeys(new LayerStack(run, task).listKeys());
     }
   }

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.CommandRunner;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.transport.config.NodeDirectory;
@@ -24,6 +23,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the tasks of a Ninja build see, and what reaches the build directory. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -39,7 +40,6 @@ class NinjaFilesIT {
   }
 
   @Test
-  @KnownIssue("write-separates-large-hard-link")
   void writeShowsThroughAnUndeclaredHardLinkOfALargeFile() throws IOException {
     project.writeManifest(
         """
@@ -52,6 +52,30 @@ class NinjaFilesIT {
     project.buildTargets();
 
     assertThat(project.resolveOutput("last-line")).hasContent("appended");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "echo appended >> tree/100 && grep -q appended copy/100",
+        "echo appended >> tree/100 && rm tree/100",
+        "mv tree moved && echo appended >> moved/100",
+        "ln tree/100 third && echo appended >> third"
+      })
+  void writeShowsThroughOneOfManyUndeclaredHardLinks(String command) throws IOException {
+    project.writeManifest(
+        """
+        build linked: sh
+          c = mkdir tree && (cd tree && touch $$(seq 100 300) && seq 300000 > 100) && cp -al tree copy && touch linked
+        build last-line: sh linked
+          c = %s && tail -n 1 copy/100 > last-line
+        """
+            .formatted(command));
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("last-line")).hasContent("appended");
+    assertThat(project.resolveOutput("copy/100")).content().endsWith("300000\nappended\n");
   }
 
   @Test

@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An override in a Ninja build takes full effect, or the command or the build fails. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -140,6 +142,95 @@ class NinjaRestartIT {
 
     run.waitUntilSucceeded();
     assertThat(run.readArtifact("app")).isEqualTo("version-2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "printf new > new.part, cat *.part, false",
+    "printf new > new.part, cat *.part, true",
+    "ln -s parts link, cat link/file, false"
+  })
+  void newCommandFollowsAProducerThatItFindsByAGlobOrThroughALink(
+      String producer, String reader, boolean hasProducerFinished) throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    TaskProbe probe = cluster.createProbe();
+    Path script = project.writeFile("wait.sh", probe.createCommand("write_heartbeats_until end"));
+    project.writeManifest(
+        """
+        build library: sh
+          c = sh %s && touch library && %s
+        build app: sh
+          c = touch app
+        """
+            .formatted(script, producer));
+    project.writeFile("build/parts/file", "new");
+    TestRun run = project.submitPaused();
+    if (hasProducerFinished) {
+      probe.openGate("end");
+      run.resumeThroughApi();
+      run.waitUntilSucceeded();
+    }
+
+    run.runJson("restart", "app", "--command", reader + " > app || true");
+    if (!hasProducerFinished) {
+      run.resumeThroughApi();
+      run.waitForTaskState("app", "succeeded");
+      probe.openGate("end");
+    }
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("app")).isEqualTo("new");
+  }
+
+  @Test
+  void restartCanReverseADyndepDependencyOfAMergedManifest() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    String manifest =
+        """
+        rule generate
+          command = cp ../manifest.in build.ninja
+          generator = 1
+        build build.ninja: generate ../manifest.in
+        rule scan
+          command = (echo ninja_dyndep_version = 1; for f in a b; do $
+              echo "build $$f | $$f.mod: dyndep | $$(sed s/$$/.mod/ ../$$f)"; done) > $out
+        rule compile
+          command = (cat $in; for m in $$(cat $in); do cat $$m.mod; done) | tee $out.mod > $out
+          dyndep = modules.dd
+        rule link
+          command = cat b > app # %s
+        build modules.dd: scan ../a ../b
+        build a: compile ../a || modules.dd
+        build b: compile ../b || modules.dd
+        build app: link a b ../main
+        """;
+    project.writeFile("manifest.in", manifest.formatted("first"));
+    project.writeFile("build/build.ninja", manifest.formatted("first"));
+    Path firstSource = project.writeFile("a", "b\n");
+    Path secondSource = project.writeFile("b", "");
+    project.writeFile("main", "1");
+    project.buildTargets();
+    project.writeFile("main", "2");
+    var build = CompletableFuture.supplyAsync(() -> project.runNinja("--paused"));
+    TestRun run = project.waitForFrozenRun();
+    Path input = project.writeFile("manifest.in", manifest.formatted("second"));
+    run.runJson("restart", "app", "--source", input + "=" + input);
+    Polling.waitUntil(
+        "the manifest is merged",
+        () -> run.readResource("history").toString().contains("regenerated"));
+    run.resumeThroughApi();
+    build.join().expectSuccess();
+
+    run.runJson(
+        "restart",
+        "app",
+        "--source",
+        firstSource + "=" + project.writeFile("new-a", ""),
+        "--source",
+        secondSource + "=" + project.writeFile("new-b", "a\n"));
+
+    project.runNinja("--attach", run.id()).expectSuccess();
+    assertThat(project.resolveOutput("app")).hasContent("a");
   }
 
   @Test

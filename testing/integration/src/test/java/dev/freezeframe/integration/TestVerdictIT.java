@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.CommandResult;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
@@ -421,14 +420,43 @@ class TestVerdictIT {
     assertThat(project.resolveOutput("order")).hasContent("first\nsecond\nthird");
   }
 
-  @Test
-  @KnownIssue("test-fails-before-earlier-writer")
-  void testWithoutDependsDoesNotFailWithTheFileOfAnEarlierRun() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testWithoutDependsDoesNotFailWithTheFileOfAnEarlierRun(boolean isDiscovered)
+      throws IOException {
     project.writeFile("input", "good");
-    configureCmake("Ninja", "add_test(copy cp ../input copy)\nadd_test(verify grep good copy)");
+    project.writeFile("empty.cmake", "");
+    configureCmake(
+        "Ninja",
+        "add_test(copy cp ../input copy)\nadd_test(verify grep good copy)\n"
+            + (isDiscovered ? INCLUDE_EMPTY_FILE : ""));
     project.writeFile("build/copy", "broken");
 
     assertThat(project.runNinja("--test").exitCode()).isZero();
+  }
+
+  @Test
+  void failedTestRunsAgainAfterEachSlowEarlierWriterOfItsFiles() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    Path script = project.writeFile("wait.sh", probe.createCommand("write_heartbeats_until end"));
+    configureCmake(
+        "Ninja",
+        """
+        add_test(first sh -c "sh %s && touch first")
+        add_test(second touch second)
+        add_test(reader sh -c "cat first && cat second && touch third")
+        add_test(last cat third)
+        """
+            .formatted(script));
+    JsonNode submitted = project.runNinja("--test", "--detach").expectSuccess().parseJson();
+    TestRun run = new TestRun(cluster, submitted.path("run").asText());
+    run.waitForTaskState("ctest/reader", "failed");
+    run.waitForTaskState("ctest/last", "failed");
+
+    probe.openGate("end");
+
+    project.runNinja("--attach", run.id()).expectSuccess();
+    assertThat(project.resolveOutput("third")).exists();
   }
 
   @Test

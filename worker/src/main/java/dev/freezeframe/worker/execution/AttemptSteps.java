@@ -1,11 +1,13 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.action.LocalTools;
+import dev.freezeframe.action.PathIds;
 import dev.freezeframe.artifact.transfer.BlobUnavailableException;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.OverlaySpecification;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -38,6 +40,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
           Termination.Cause.EXIT_CODE,
           Termination.Cause.SIGNAL,
           Termination.Cause.TIMEOUT);
+
+  /** Bounds the size of a failed result. Beyond it, the reads count as unknown. */
+  private static final int MAX_UNCHECKED_READ_COUNT = 20_000;
 
   private final AttemptId attempt;
   private final WorkerStorage storage;
@@ -210,6 +215,12 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
             .setMessage("No space left on device")
             .build();
       }
+      if (termination.hasExitCode() && CAUSES_WITH_OUTPUTS.contains(termination.getCause())) {
+        Optional<String> separatedLink = workspace.findSeparatedLink();
+        if (separatedLink.isPresent()) {
+          return Terminations.applySeparatedLink(termination, separatedLink.get());
+        }
+      }
       if (Terminations.isSuccess(termination)) {
         workspace.checkOutputs();
       }
@@ -263,10 +274,13 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       AttemptResult result =
           new ResultSaver(
                   attempt, storage.getSaver(), log, endpoint.seal(), collector, observations)
-              .saveResult(
-                  termination,
-                  new BundleSaver.ReplicaHints(
-                      attempt, specification.getOutputUse(), workspace.estimateOutputBytes()));
+                  .saveResult(
+                      termination,
+                      new BundleSaver.ReplicaHints(
+                          attempt, specification.getOutputUse(), workspace.estimateOutputBytes()))
+                  .toBuilder()
+                  .addAllUncheckedReadPathIds(listUncheckedReads(termination))
+                  .build();
       return ResultPurity.addPurity(result, specification, findRecorder(), storage.getStore());
     } catch (IOException | RuntimeException | StackOverflowError e) {
       if (Terminations.isSuccess(termination)) {
@@ -277,6 +291,20 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
           withOutputs ? termination : Terminations.describeException(e, Termination.Cause.LOST),
           /* withOutputs= */ false);
     }
+  }
+
+  /** A sequential task may have failed only because it has not seen the files of an earlier one. */
+  private List<Long> listUncheckedReads(Termination termination) throws IOException {
+    OverlaySpecification overlay = specification.getOverlay();
+    if (!overlay.getEdge().getIsSequential()
+        || termination.getCause() != Termination.Cause.EXIT_CODE) {
+      return List.of();
+    }
+    return workspace
+        .collectObservations(specification)
+        .map(observations -> PathIds.computeReadIds(observations, overlay.getWorkspace()))
+        .filter(pathIds -> pathIds.size() <= MAX_UNCHECKED_READ_COUNT)
+        .orElse(PathIds.UNKNOWN_READS);
   }
 
   /** Blocks for as long as the files of a failed attempt are kept. */

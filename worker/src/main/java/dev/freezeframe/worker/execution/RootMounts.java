@@ -62,7 +62,8 @@ final class RootMounts {
       layers.add(
           storage
               .getLayers()
-              .acquireLayer(key, layout, () -> storage.getLeader().getLayer(attempt, key)));
+              .acquireLayer(
+                  attempt.getRun(), key, layout, () -> storage.getLeader().getLayer(attempt, key)));
     }
     if (overlay.getEdge().hasDyndep()) {
       implicitOutputs = DyndepOutputs.listImplicitOutputs(overlay, outputs, layers, createView());
@@ -113,6 +114,10 @@ final class RootMounts {
         : Optional.of(sink -> prepared.scanOutputs(changes, sink));
   }
 
+  Optional<String> findSeparatedLink() throws IOException {
+    return files.orElseThrow().findSeparatedLink();
+  }
+
   ObservationScope createScope(AttemptSpecification specification) throws IOException {
     return BuildScopes.createScope(
         specification.toBuilder().addAllOutputs(implicitOutputs).build(), createView());
@@ -123,7 +128,7 @@ final class RootMounts {
   }
 
   void releaseLayers() {
-    overlay.getLayerKeysList().subList(0, layers.size()).forEach(storage.getLayers()::releaseLayer);
+    layers.forEach(storage.getLayers()::releaseLayer);
     layers.clear();
   }
 }

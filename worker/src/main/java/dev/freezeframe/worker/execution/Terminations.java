@@ -107,6 +107,15 @@ final class Terminations {
         .build();
   }
 
+  /** Discards an attempt whose change of {@code path} has not reached the other hard links. */
+  static Termination applySeparatedLink(Termination termination, String path) {
+    return termination.toBuilder()
+        .setCause(Termination.Cause.DISTURBED)
+        .setSeparatedHardLinks(true)
+        .setMessage("it changed \"" + path + "\" without a private copy of its hard links")
+        .build();
+  }
+
   static Termination createFailure(Termination.Cause cause, String message) {
     return Termination.newBuilder().setCause(cause).setMessage(message).build();
   }

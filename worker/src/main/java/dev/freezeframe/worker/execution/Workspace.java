@@ -127,6 +127,11 @@ final class Workspace {
         : privateDirectory.flatMap(directory -> directory.findOutputs(privateOutputs, succeeded));
   }
 
+  /** Returns a path that the command, which has ended, may have separated from its hard links. */
+  Optional<String> findSeparatedLink() throws IOException {
+    return roots.isPresent() ? roots.get().findSeparatedLink() : Optional.empty();
+  }
+
   /** The returned collector must run after {@link #collectObservations}. */
   private ResultSaver.OutputCollector markReplacedFiles(ResultSaver.OutputCollector collector) {
     Path buildDirectory = roots.orElseThrow().getBuildDirectory();

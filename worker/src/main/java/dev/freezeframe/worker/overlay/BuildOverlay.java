@@ -69,12 +69,39 @@ public final class BuildOverlay {
     List<Path> inputs = toLayerPaths(specification.getDeclaredInputsList());
     List<Path> declared = Stream.concat(inputs.stream(), toLayerPaths(outputs).stream()).toList();
     for (Layer layer : layers) {
-      copies.copyLinkedFiles(layer, declared);
+      if (specification.getLimitsHardLinkCopies()) {
+        copies.copyLinkedFiles(layer, declared);
+      } else {
+        copies.copyAllLinkedFiles(layer);
+      }
     }
     writeResponseFile(specification.getEdge());
     Set<Path> directories = new HashSet<>(outputDirectories);
     copies.getCopiedNames().forEach(name -> directories.add(name.getParent()));
     upper.copyLowerModes(directories);
+  }
+
+  /**
+   * Returns a path whose change may have separated it from its other hard links. That includes a
+   * deleted one, which the task may have written or renamed first.
+   */
+  public Optional<String> findSeparatedLink() throws IOException {
+    List<Layer> linkedLayers =
+        layers.stream()
+            .filter(layer -> !copies.getCopiedNames().containsAll(layer.hardLinks().keySet()))
+            .toList();
+    if (linkedLayers.isEmpty() || !specification.getLimitsHardLinkCopies()) {
+      return Optional.empty();
+    }
+    for (UpperLayer.Change change : upper.listChanges()) {
+      Path name = layout.findLayerPath(change.path()).orElseThrow();
+      for (Layer layer : linkedLayers) {
+        if (copies.isUncopiedLink(layer, name)) {
+          return Optional.of(change.path());
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Like Ninja, keeps the response file only if the command has not {@code succeeded}. */

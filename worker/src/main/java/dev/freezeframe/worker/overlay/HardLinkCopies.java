@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -58,6 +59,26 @@ final class HardLinkCopies {
     }
   }
 
+  /** Copies every file of {@code layer} that has several names. */
+  void copyAllLinkedFiles(Layer layer) throws IOException {
+    for (Map.Entry<Path, List<Path>> link : layer.hardLinks().entrySet()) {
+      if (link.getKey().equals(link.getValue().getFirst())) {
+        copyVisibleNames(layer.directories().getFirst(), link.getValue());
+      }
+    }
+  }
+
+  /** Returns whether the task has found {@code name} as one of several in {@code layer} itself. */
+  boolean isUncopiedLink(Layer layer, Path name) throws IOException {
+    if (copiedNames.contains(name)) {
+      return false;
+    }
+    List<Path> visibleNames =
+        listVisibleNames(
+            layer.directories().getFirst(), layer.hardLinks().getOrDefault(name, List.of()));
+    return visibleNames.size() > 1 && visibleNames.contains(name);
+  }
+
   Set<Path> getCopiedNames() {
     return copiedNames;
   }
@@ -84,17 +105,22 @@ final class HardLinkCopies {
     return Files.getAttribute(file, "unix:nlink").equals(count);
   }
 
-  /** Leaves out the names that a higher layer has replaced or deleted. */
   private void copyVisibleNames(Path layer, List<Path> names) throws IOException {
+    List<Path> visibleNames = listVisibleNames(layer, names);
+    if (!visibleNames.isEmpty()) {
+      copyFile(layer.resolve(visibleNames.getFirst()), visibleNames);
+    }
+  }
+
+  /** Leaves out the names that a higher layer has replaced or deleted. */
+  private List<Path> listVisibleNames(Path layer, List<Path> names) throws IOException {
     List<Path> visibleNames = new ArrayList<>();
     for (Path name : names) {
       if (lowerRoot.findDescendant(name).equals(Optional.of(layer.resolve(name)))) {
         visibleNames.add(name);
       }
     }
-    if (!visibleNames.isEmpty()) {
-      copyFile(layer.resolve(visibleNames.getFirst()), visibleNames);
-    }
+    return visibleNames;
   }
 
   private void copyFile(Path file, List<Path> names) throws IOException {

@@ -15,14 +15,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,11 @@ import org.slf4j.LoggerFactory;
 public final class LayerCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(LayerCache.class);
   private static final int MAX_UNUSED_LAYERS = 64;
+
+  /**
+   * The replacement of a damaged layer can be created on another base, which may be damaged too.
+   */
+  private static final int MAX_TRY_COUNT = 4;
 
   /** Long enough for the next build of an edit cycle to reuse the layer of its sources. */
   private static final Duration UNUSED_LAYER_TIMEOUT = Duration.ofMinutes(10);
@@ -45,19 +53,37 @@ public final class LayerCache {
   private static final class CacheEntry {
     final Path directory;
     final ReentrantLock writeLock = new ReentrantLock();
+
+    /** Its key in the cache, which changes if it turns out to be damaged. */
+    ByteString key;
+
+    /** Set before {@link #complete}. */
+    volatile @Nullable LayerFingerprint fingerprint;
+
     volatile @Nullable Layer complete;
 
     /** Not empty if the layer is a full copy of these source directories, without hard links. */
     volatile List<FileEntry> roots = List.of();
 
     /** The full copy beneath this layer, to which it holds a reference. */
-    @Nullable CacheEntry base;
+    volatile @Nullable CacheEntry base;
 
     int referenceCount;
     long releaseTimeNanos;
 
-    CacheEntry(Path directory) {
+    CacheEntry(ByteString key, Path directory) {
+      this.key = key;
       this.directory = directory;
+    }
+
+    /** Returns the damaged one among this complete layer and its base. */
+    Optional<CacheEntry> findDamagedPart(String run) throws InterruptedException {
+      for (CacheEntry part : Stream.concat(Stream.ofNullable(base), Stream.of(this)).toList()) {
+        if (!requireNonNull(part.fingerprint).isIntact(run)) {
+          return Optional.of(part);
+        }
+      }
+      return Optional.empty();
     }
 
     Path getWhiteoutDirectory() {
@@ -82,6 +108,8 @@ public final class LayerCache {
   /** Least recently released first. */
   private final SequencedMap<ByteString, CacheEntry> layers = new LinkedHashMap<>();
 
+  private final Map<Path, CacheEntry> entriesByDirectory = new HashMap<>();
+
   private long lastLayerNumber;
   private boolean evictionScheduled;
 
@@ -93,15 +121,43 @@ public final class LayerCache {
     this.writer = new LayerWriter(store, fetcher);
   }
 
-  /** The layer stays unchanged until {@link #releaseLayer}. */
-  public Layer acquireLayer(ByteString key, LayerLayout layout, ContentSource source)
+  /**
+   * The layer stays unchanged until {@link #releaseLayer}. One that has been changed on disk is
+   * created again.
+   */
+  public Layer acquireLayer(String run, ByteString key, LayerLayout layout, ContentSource source)
+      throws IOException, InterruptedException {
+    for (int tryIndex = 0; tryIndex < MAX_TRY_COUNT; tryIndex++) {
+      CacheEntry layer = acquireEntry(Optional.of(run), key, layout, source);
+      Optional<CacheEntry> damaged;
+      try {
+        damaged = layer.findDamagedPart(run);
+      } catch (InterruptedException | RuntimeException e) {
+        releaseEntry(layer);
+        throw e;
+      }
+      if (damaged.isEmpty()) {
+        return requireNonNull(layer.complete);
+      }
+      LOGGER.warn("The layer in {} has been changed, so it is replaced", damaged.get().directory);
+      withdrawEntry(damaged.get());
+      withdrawEntry(layer);
+      releaseEntry(layer);
+    }
+    throw new IOException("another program keeps changing the layers in " + directory);
+  }
+
+  private CacheEntry acquireEntry(
+      Optional<String> run, ByteString key, LayerLayout layout, ContentSource source)
       throws IOException, InterruptedException {
     CacheEntry layer = addReference(key);
     try {
-      Layer complete = layer.complete;
-      return complete != null ? complete : completeLayer(layer, layout, source);
+      if (layer.complete == null) {
+        completeLayer(run, layer, layout, source);
+      }
+      return layer;
     } catch (IOException | InterruptedException | RuntimeException e) {
-      releaseLayer(key);
+      releaseEntry(layer);
       throw e;
     }
   }
@@ -109,28 +165,45 @@ public final class LayerCache {
   /** Creates a layer that no attempt uses yet, unless disk space is low. */
   public void prefetchLayer(LayerPrefetch request) throws IOException, InterruptedException {
     if (!isLowOnSpace()) {
-      acquireLayer(request.getKey(), new LayerLayout(request.getWorkspace()), request::getContent);
-      releaseLayer(request.getKey());
+      releaseEntry(
+          acquireEntry(
+              Optional.empty(),
+              request.getKey(),
+              new LayerLayout(request.getWorkspace()),
+              request::getContent));
     }
   }
 
-  public synchronized void releaseLayer(ByteString key) {
-    CacheEntry layer = requireNonNull(layers.get(key));
+  public synchronized void releaseLayer(Layer layer) {
+    releaseEntry(requireNonNull(entriesByDirectory.get(layer.directories().getFirst())));
+  }
+
+  private synchronized void releaseEntry(CacheEntry layer) {
     layer.referenceCount--;
     layer.releaseTimeNanos = System.nanoTime();
-    layers.putLast(key, layer);
+    layers.putLast(layer.key, layer);
     scheduleEviction();
+  }
+
+  /** Keeps a referenced {@code layer} for its present users, under a key that no attempt names. */
+  private synchronized void withdrawEntry(CacheEntry layer) {
+    layers.remove(layer.key);
+    layer.key = ByteString.copyFromUtf8(layer.directory.toString());
+    layer.roots = List.of();
+    layers.put(layer.key, layer);
   }
 
   private synchronized CacheEntry addReference(ByteString key) {
     CacheEntry layer =
         layers.computeIfAbsent(
-            key, _ -> new CacheEntry(directory.resolve(Long.toString(++lastLayerNumber))));
+            key, _ -> new CacheEntry(key, directory.resolve(Long.toString(++lastLayerNumber))));
+    entriesByDirectory.put(layer.directory, layer);
     layer.referenceCount++;
     return layer;
   }
 
-  private Layer completeLayer(CacheEntry layer, LayerLayout layout, ContentSource source)
+  private void completeLayer(
+      Optional<String> run, CacheEntry layer, LayerLayout layout, ContentSource source)
       throws IOException, InterruptedException {
     layer.writeLock.lockInterruptibly();
     try {
@@ -142,9 +215,17 @@ public final class LayerCache {
           deleteUnusedLayers();
         }
         complete = writeLayer(layer, layout, source.fetchContent());
+        layer.fingerprint =
+            new LayerFingerprint(
+                complete.directories().stream()
+                    .filter(
+                        part ->
+                            part.equals(layer.directory)
+                                || part.equals(layer.getWhiteoutDirectory()))
+                    .toList(),
+                run);
         layer.complete = complete;
       }
-      return complete;
     } finally {
       layer.writeLock.unlock();
     }
@@ -241,6 +322,7 @@ public final class LayerCache {
       boolean expired = System.nanoTime() - layer.releaseTimeNanos > UNUSED_LAYER_TIMEOUT.toNanos();
       if (layer.referenceCount == 0 && (expired || ++unusedCount > maxRetainedCount)) {
         iterator.remove();
+        entriesByDirectory.remove(layer.directory);
         releaseBase(layer);
         removed.add(layer);
       }

@@ -33,8 +33,7 @@ import java.util.stream.Gatherers;
  */
 final class LayerWriter {
   /** Half of the carrier threads. With all of them, the worker would stop serving its blobs. */
-  private static final int MAX_COPY_THREADS =
-      Math.min(4, Runtime.getRuntime().availableProcessors());
+  static final int MAX_COPY_THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
 
   private static final int MIN_FILES_PER_THREAD = 8;
 

@@ -1,0 +1,115 @@
+package dev.freezeframe.worker.overlay;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.ParallelTasks;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.files.FileStatus;
+import dev.freezeframe.files.LocalFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** Detects a change of any name, mode or content in a layer after its creation. Thread-safe. */
+final class LayerFingerprint {
+  /** Within one run, the checks of a layer are this many times their duration apart. */
+  private static final int CHECK_INTERVAL_FACTOR = 50;
+
+  private final List<Path> directories;
+  private final long expectedHash;
+
+  /** Guards the fields below. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private final Set<String> checkedRuns = new HashSet<>();
+  private long nextCheckNanos;
+  private boolean isDamaged;
+
+  /** {@code run} is the one for which the layer has just been created, if that is known. */
+  LayerFingerprint(List<Path> directories, Optional<String> run)
+      throws IOException, InterruptedException {
+    run.ifPresent(checkedRuns::add);
+    this.directories = directories;
+    long startNanos = System.nanoTime();
+    this.expectedHash = computeHash(directories);
+    this.nextCheckNanos = computeNextCheckNanos(startNanos);
+  }
+
+  /** Reads the layer again, unless that has recently been done for {@code run}. */
+  boolean isIntact(String run) throws InterruptedException {
+    lock.lockInterruptibly();
+    try {
+      long startNanos = System.nanoTime();
+      if (!isDamaged && (!checkedRuns.contains(run) || startNanos - nextCheckNanos >= 0)) {
+        isDamaged = !hasExpectedHash();
+        checkedRuns.add(run);
+        nextCheckNanos = computeNextCheckNanos(startNanos);
+      }
+      return !isDamaged;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean hasExpectedHash() throws InterruptedException {
+    try {
+      return computeHash(directories) == expectedHash;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static long computeNextCheckNanos(long startNanos) {
+    return startNanos + (System.nanoTime() - startNanos) * CHECK_INTERVAL_FACTOR;
+  }
+
+  /** Returns a sum, which does not depend on the order of the entries. */
+  private static long computeHash(List<Path> directories) throws IOException, InterruptedException {
+    AtomicLong hash = new AtomicLong();
+    List<Path> paths = directories;
+    while (!paths.isEmpty()) {
+      Queue<Path> children = new ConcurrentLinkedQueue<>();
+      ParallelTasks.runUntilFailure(
+          paths,
+          LayerWriter.MAX_COPY_THREADS,
+          path -> {
+            FileStatus status = FileStatus.readStatus(path);
+            hash.addAndGet(
+                Digests.computeId(
+                    ByteString.copyFromUtf8(
+                        path + "\0" + status.mode() + "\0" + describeContent(status))));
+            if (status.isDirectory()) {
+              children.addAll(LocalFiles.listChildren(path));
+            }
+          });
+      paths = List.copyOf(children);
+    }
+    return hash.get();
+  }
+
+  private static String describeContent(FileStatus status) throws IOException {
+    if (status.isSymbolicLink()) {
+      return Files.readSymbolicLink(status.path()).toString();
+    }
+    if (!status.isRegularFile()) {
+      return "";
+    }
+    if ((status.mode() & FileMetadata.OWNER_READ_BIT) == 0) {
+      return Long.toString(status.changeTimeNanos());
+    }
+    try (InputStream content = Files.newInputStream(status.path())) {
+      return Digests.toHex(
+          Digests.copyAndHash(content, status.sizeBytes(), OutputStream.nullOutputStream()));
+    }
+  }
+}
