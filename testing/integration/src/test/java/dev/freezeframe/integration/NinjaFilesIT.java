@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.transport.config.NodeDirectory;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the tasks of a Ninja build see, and what reaches the build directory. */
@@ -76,6 +78,35 @@ class NinjaFilesIT {
 
     assertThat(project.resolveOutput("last-line")).hasContent("appended");
     assertThat(project.resolveOutput("copy/100")).content().endsWith("300000\nappended\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "mkdir -p assets, rm -rf assets && ln -s ../assets assets, -L",
+    "ln -s ../assets assets, rm -f assets && mkdir assets, ! -L"
+  })
+  void laterEdgeReplacesTheDirectoryOrLinkOfAnIndependentOne(
+      String firstCommand, String secondCommand, String expectedTest) throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    project.writeFile("wait.sh", probe.createCommand("write_heartbeats_until end"));
+    project.writeFile("assets/logo", "");
+    project.writeManifest(
+        """
+        build second: sh
+          c = sh ../wait.sh && %s && touch second
+        build first: sh
+          c = %s && touch first
+        """
+            .formatted(secondCommand, firstCommand));
+    TestRun run = project.submitPaused();
+    run.resumeThroughApi();
+    run.waitForTaskState("first", "succeeded");
+
+    probe.openGate("end");
+    project.runNinja("--attach", run.id()).expectSuccess();
+
+    assertThat(project.runScript("test %s build/assets && echo kept".formatted(expectedTest)))
+        .contains("kept");
   }
 
   @Test

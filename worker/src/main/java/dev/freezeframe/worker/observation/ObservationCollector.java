@@ -159,9 +159,13 @@ final class ObservationCollector {
   /** What a write keeps of a file becomes part of an output, unless the file is the host's. */
   private void addWrite(String path, Lookup lookup, boolean replacesContent) throws IOException {
     if (!files.isHostPath(path)) {
-      String requiredPath = replacesContent ? AccessResolver.getParent(path) : path;
-      if (needsAnswer(path)) {
-        addQuestion(requiredPath, ENTRY, Evidence.CERTAIN);
+      if (needsAnswer(path) && !replacesContent) {
+        addQuestion(path, ENTRY, Evidence.CERTAIN);
+      }
+      // A path is absent with or without its parent, which its creation needs.
+      if (needsAnswer(path)
+          && (replacesContent || files.selectView(path).findEntry(path).isEmpty())) {
+        addQuestion(AccessResolver.getParent(path), ENTRY, Evidence.CERTAIN);
       }
     } else if (!files.isOmitted(path)) {
       hostChanges.addWrite(path, lookup, replacesContent);
