@@ -5,12 +5,7 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 ## Could lose data or give a wrong answer
 
-- `test -e F || cp` replaces an unedited earlier output that is excluded from the upload.
-- A patching edge runs again on its own result when another file that it read changes.
-- A kept edit was overwritten once, in the build after a failed rerun had deleted the edge's stamp.
 - Cached Ninja layers are reused without another verification.
-- A download of selected paths does not name a kept output whose restart has changed only its executable bit.
-- `restart --input d` omits a new local file below the source `d/sub` without a notice.
 - A restarted edge that finds a new output of an independent edge by a glob, or through a new link, is not ordered after that edge.
 - A cut-off receiver's timeouts advance if its sender has no worker yet, because a frozen task holds up its inputs. So they do while a debugger delays the sender's thaw.
 - No AArch64 program has been paused.
@@ -24,5 +19,4 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - Memory has no complete budget for inbound channels on a worker.
 - A merged manifest drops the marks of dyndep dependencies (`PlanRevision`), so a later restart that reverses one may fail the run.
 - A signal from outside an observed task, or the exit signal of a raw `clone`, may fail one of its calls with `EINTR` unnoticed.
-- An unreadable output blocks the upload from a second build directory in the same work tree.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.
