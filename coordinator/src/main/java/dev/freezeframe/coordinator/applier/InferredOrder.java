@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.applier;
 
-import dev.freezeframe.action.PathIds;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.Run;
@@ -9,6 +8,7 @@ import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.PathIds;
 import dev.freezeframe.protocol.TaskState;
 import java.util.ArrayList;
 import java.util.BitSet;

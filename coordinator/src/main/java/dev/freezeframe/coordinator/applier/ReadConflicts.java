@@ -1,12 +1,12 @@
 package dev.freezeframe.coordinator.applier;
 
-import dev.freezeframe.action.PathIds;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.PathIds;
 import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
 import java.util.Collections;

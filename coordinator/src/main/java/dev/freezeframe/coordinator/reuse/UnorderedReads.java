@@ -1,6 +1,6 @@
 package dev.freezeframe.coordinator.reuse;
 
-import dev.freezeframe.action.PathIds;
+import dev.freezeframe.action.ReadPathIds;
 import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
@@ -41,7 +41,7 @@ final class UnorderedReads {
   static List<Long> computeReadPathIds(RunFiles files, int task) throws IOException {
     AttemptResult result =
         files.getRun().tasks().get(task).getRevalidation().getStale().getResult();
-    return PathIds.computeReadIds(
+    return ReadPathIds.computeReadIds(
         files.loadObservations(result),
         files.getRun().graph().getPlan().getSettings().getWorkspace());
   }

@@ -1,13 +1,14 @@
 package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.action.LocalTools;
-import dev.freezeframe.action.PathIds;
+import dev.freezeframe.action.ReadPathIds;
 import dev.freezeframe.artifact.transfer.BlobUnavailableException;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.OverlaySpecification;
+import dev.freezeframe.protocol.PathIds;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -302,7 +303,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
     return workspace
         .collectObservations(specification)
-        .map(observations -> PathIds.computeReadIds(observations, overlay.getWorkspace()))
+        .map(observations -> ReadPathIds.computeReadIds(observations, overlay.getWorkspace()))
         .filter(pathIds -> pathIds.size() <= MAX_UNCHECKED_READ_COUNT)
         .orElse(PathIds.UNKNOWN_READS);
   }
