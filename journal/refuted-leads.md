@@ -7,3 +7,4 @@ Each was tried on the real system.
   [the manual](../docs/concepts/channels.md#partitions-between-workers) states this wait for the end of the partition.
 - **An upload to a worker with a stalled disk waits 2 minutes per try.** With `fsync` blocked on one of three workers, four submissions succeeded after 121, 1, 1 and 1 s.
   The retry and the later uploads avoid that worker.
+- **A `backtrace` that delays a sender's thaw lets its receiver time out.** With a thaw delayed by 12 s, the receiver kept all 50 rows.

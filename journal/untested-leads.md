@@ -7,12 +7,11 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 - Cached Ninja layers are reused without another verification.
 - A restarted edge that finds a new output of an independent edge by a glob, or through a new link, is not ordered after that edge.
-- A cut-off receiver's timeouts advance if its sender has no worker yet, because a frozen task holds up its inputs. So they do while a debugger delays the sender's thaw.
+- A `receive` may time out instead of ending the stream while a coordinator outage, or a slow save, delays the commit of a sender that has exited.
 - No AArch64 program has been paused.
 
 ## Could hang or refuse
 
-- Moves away from a partition can use up their three restarts on other workers of the same machine.
 - A replica whose disk blocks `write` seems to answer no status query. One that installs a snapshot of a joint configuration may never
   announce the new members. A replacement that is prepared from a stopped replica whose peers were all replaced may never become ready.
 - The first start after an upgrade from a release without a reserve file may fail on a full disk.
