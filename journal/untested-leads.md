@@ -5,8 +5,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 ## Could lose data or give a wrong answer
 
-- Cached Ninja layers are reused without another verification.
-- A restarted edge that finds a new output of an independent edge by a glob, or through a new link, is not ordered after that edge.
 - A `receive` may time out instead of ending the stream while a coordinator outage, or a slow save, delays the commit of a sender that has exited.
 - No AArch64 program has been paused.
 
@@ -16,6 +14,5 @@ Model testers and fixers noted these while reading the code, or saw them once. N
   announce the new members. A replacement that is prepared from a stopped replica whose peers were all replaced may never become ready.
 - The first start after an upgrade from a release without a reserve file may fail on a full disk.
 - Memory has no complete budget for inbound channels on a worker.
-- A merged manifest drops the marks of dyndep dependencies (`PlanRevision`), so a later restart that reverses one may fail the run.
 - A signal from outside an observed task, or the exit signal of a raw `clone`, may fail one of its calls with `EINTR` unnoticed.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.
