@@ -51,3 +51,6 @@ that list with the documents after the fixes. This was reading, except for the t
 `DisturbedAttempts` follows the product's rule, so it accepts more than at 897d5b6f: two long stops that add up, a stall, and an attempt that was
 killed before its next heartbeat. On one host, recorded process lifetimes bound each of these, and a partition counts as no stall. It stays looser on
 separate machines, and for an attempt whose processes the monitor has not seen.
+
+One run of `RandomFaultsIT` at a load of 150 failed on a true report: the attempt was stopped twice, and killed between its first heartbeat and the record of its start,
+so the checker missed the first stop. It now takes such a start from the monitor's lifetime of the process. The records of that run then pass.

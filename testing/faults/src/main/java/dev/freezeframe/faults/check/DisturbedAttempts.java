@@ -273,6 +273,11 @@ final class DisturbedAttempts {
     }
     long processStartMs = run.findExecution(attempt).orElseThrow().processStartMs();
     long firstMs = heartbeats.getFirst().startMs();
+    Interval lifetime = lifetimesByAttempt.get(attempt);
+    if (processStartMs == firstMs && lifetime != null) {
+      // The program was killed before it recorded its start, but the monitor has seen the process.
+      processStartMs = lifetime.startMs();
+    }
     silences.add(new Interval(Math.min(processStartMs, firstMs), firstMs));
     long lastMs = heartbeats.getLast().endMs();
     if (run.findExecution(attempt).orElseThrow().listActivities(Activity.Kind.END).isEmpty()) {

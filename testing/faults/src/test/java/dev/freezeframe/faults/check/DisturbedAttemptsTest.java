@@ -139,6 +139,21 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
     expectViolation(PROGRESS, "no long stop explains");
   }
 
+  @ParameterizedTest
+  @CsvSource({"200, true", "3900, false"})
+  void takesAnUnrecordedStartFromTheMonitoredLifetime(long startMs, boolean isExplained)
+      throws IOException {
+    history.records.put("other.1.41", "HEARTBEAT -.0.0 1 1 4000 4000\n");
+    putReport(1, TRUE_REASON);
+    putLifetime(startMs, 4100);
+
+    if (isExplained) {
+      expectNoViolation();
+    } else {
+      expectViolation(PROGRESS, "no long stop explains");
+    }
+  }
+
   @Test
   void detectsStopBeforeTheFirstHeartbeatThatOutlastsThePause() throws IOException {
     beginPause(900);
