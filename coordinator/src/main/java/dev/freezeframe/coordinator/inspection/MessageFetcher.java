@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 /** Reads the messages in flight in a cut from the sender's log, or from any copy. Thread-safe. */
 final class MessageFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageFetcher.class);
+  private static final String MESSAGES_UNREADABLE = "messages_unreadable";
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(20);
 
@@ -66,7 +67,11 @@ final class MessageFetcher {
   MessagePage fetchPage(ChannelState channel, long afterSequence, PageSize size) {
     if (channel.getInFlightCount().isEmpty()) {
       var ends = new TreeSet<>(List.of(channel.sender(), channel.receiver()));
-      return createPage(List.of(), null, cut.listUnavailableParts(ends));
+      List<UnavailablePart> unavailable = cut.listUnavailableParts(ends);
+      return createPage(
+          List.of(),
+          null,
+          unavailable.isEmpty() ? List.of(describeStoppedSender(channel)) : unavailable);
     }
     long sentCount = channel.sentCount().orElseThrow();
     long skippedCount = Math.max(afterSequence, channel.receivedCount().orElseThrow());
@@ -91,7 +96,13 @@ final class MessageFetcher {
     return createPage(
         List.of(),
         null,
-        List.of(cut.describeUnavailablePart(channel.sender(), "messages_unreadable")));
+        List.of(cut.describeUnavailablePart(channel.sender(), MESSAGES_UNREADABLE)));
+  }
+
+  /** The end of the run has destroyed the attempt's log, and the record of its worker. */
+  private UnavailablePart describeStoppedSender(ChannelState channel) {
+    return new UnavailablePart(
+        cut.getTaskName(channel.sender()), channel.senderAttempt(), "", MESSAGES_UNREADABLE);
   }
 
   private MessagePage createPage(

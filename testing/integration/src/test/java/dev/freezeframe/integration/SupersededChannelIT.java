@@ -1,5 +1,6 @@
 package dev.freezeframe.integration;
 
+import static dev.freezeframe.fixture.JsonRows.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,6 +33,19 @@ class SupersededChannelIT {
     JsonNode channel = run.runJson("channels").at("/channels/0");
     assertThat(channel.path("received").asLong()).isEqualTo(5);
     assertThat(channel.path("sender_attempt").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  @Order(1)
+  void messagesOfAStoppedSenderAreUnavailable() {
+    TestRun run = submitChannel("raise SystemExit(3)");
+    run.waitUntilFailed();
+
+    JsonNode page = run.runCommand("messages", "sender", "receiver").parseJson();
+
+    assertThat(page.path("complete").asBoolean()).as("complete in %s", page).isFalse();
+    assertThat(formatRows(page.path("unavailable"), "task", "attempt", "reason"))
+        .containsExactly("sender 1 messages_unreadable");
   }
 
   /** Runs last, because it kills a worker. */
