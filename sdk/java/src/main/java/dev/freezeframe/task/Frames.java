@@ -37,10 +37,6 @@ final class Frames {
         : allocateFrame(CONNECT, 2).put(PROTOCOL_VERSION).put(PREEMPTIVE_MODE).flip();
   }
 
-  static boolean isReceive(ByteBuffer request) {
-    return request.get(Integer.BYTES) == RECEIVE;
-  }
-
   static ByteBuffer encodeSend(String receiver, List<byte[]> payloads) {
     byte[] name = receiver.getBytes(UTF_8);
     long bodyBytes = 2L * Integer.BYTES + name.length + countFieldBytes(payloads);

@@ -29,7 +29,7 @@ final class WorkerConnection {
   /** Receives the length of a reply and, with the same system call, all of a small one. */
   private final ByteBuffer replyStart = ByteBuffer.allocateDirect(INITIAL_READ_BYTES);
 
-  /** Starts its thread at the first {@code receive} that has to wait. */
+  /** Starts its thread at the first call that has to wait. */
   private final ExecutorService replyReader =
       Executors.newSingleThreadExecutor(WorkerConnection::createReaderThread);
 
@@ -88,18 +88,18 @@ final class WorkerConnection {
   private ByteBuffer executeCall(ByteBuffer request) {
     ByteBuffer reply;
     try {
-      boolean isReceive = Frames.isReceive(request);
       if (Thread.currentThread().isInterrupted()) {
         throw new ClosedByInterruptException();
       }
-      // An interrupt closes a blocking socket, which would discard delivered messages.
-      socket.configureBlocking(!isReceive);
-      while (request.hasRemaining()) {
-        socket.write(request);
+      // An interrupt closes a blocking socket, which would discard the reply of an executed call.
+      socket.configureBlocking(false);
+      socket.write(request);
+      replyStart.clear();
+      if (!request.hasRemaining()) {
+        pollDuringBurst(replyStart);
       }
-      pollDuringBurst(replyStart.clear());
       socket.configureBlocking(true);
-      reply = isReceive && !hasWholeReply() ? awaitReply() : readReply();
+      reply = hasWholeReply() ? readReply() : awaitReply(request);
     } catch (IOException e) {
       close();
       throw new TaskException("the connection to the worker failed: " + e, e);
@@ -124,7 +124,7 @@ final class WorkerConnection {
   }
 
   private static Thread createReaderThread(Runnable action) {
-    Thread thread = new Thread(action, "freezeframe-receive");
+    Thread thread = new Thread(action, "freezeframe-call");
     thread.setDaemon(true);
     return thread;
   }
@@ -132,6 +132,13 @@ final class WorkerConnection {
   private boolean hasWholeReply() {
     return replyStart.position() >= Integer.BYTES
         && replyStart.position() == Integer.BYTES + replyStart.getInt(0);
+  }
+
+  private ByteBuffer completeCall(ByteBuffer request) throws IOException {
+    while (request.hasRemaining()) {
+      socket.write(request);
+    }
+    return readReply();
   }
 
   private ByteBuffer readReply() throws IOException {
@@ -142,13 +149,14 @@ final class WorkerConnection {
   }
 
   /**
-   * Reads the reply on another thread. An interrupt cancels the call and stays set. If the worker
-   * has already executed the call, its reply is still returned.
+   * Writes the rest of {@code request} and reads the reply on another thread. An interrupt cancels
+   * the call and stays set. If the worker has already executed the call, its reply is still
+   * returned.
    */
-  private ByteBuffer awaitReply() throws IOException {
+  private ByteBuffer awaitReply(ByteBuffer request) throws IOException {
     boolean interrupted = false;
     try {
-      Future<ByteBuffer> reply = replyReader.submit(this::readReply);
+      Future<ByteBuffer> reply = replyReader.submit(() -> completeCall(request));
       while (true) {
         try {
           return reply.get();
@@ -175,7 +183,6 @@ final class WorkerConnection {
     long previousCallNanos = lastCallNanos;
     lastCallNanos = System.nanoTime();
     if (lastCallNanos - previousCallNanos < POLL_NANOS) {
-      socket.configureBlocking(false);
       while (socket.read(target) == 0 && System.nanoTime() - lastCallNanos < POLL_NANOS) {
         Thread.onSpinWait();
       }

@@ -167,6 +167,48 @@ class ChannelServiceTest {
   }
 
   @Test
+  void interruptedSendTakesEffectOnlyIfItReturns() throws Exception {
+    int messageCount = 1000;
+    try (Task sender = workers.sender.connect();
+        Task receiver = workers.receiver.connect()) {
+      AtomicInteger callCount = new AtomicInteger();
+      Runnable sendAll =
+          () -> {
+            int index = 0;
+            while (index < messageCount) {
+              Thread.interrupted();
+              callCount.incrementAndGet();
+              // The larger payload exceeds the socket's buffer.
+              ByteBuffer payload = ByteBuffer.allocate(index % 10 == 0 ? 500_000 : Integer.BYTES);
+              try {
+                sender.send("receiver", payload.putInt(index).array());
+                index++;
+              } catch (TaskException _) {
+                // The interrupt has cancelled the call.
+              }
+            }
+          };
+      Thread thread = Thread.ofPlatform().daemon().start(sendAll);
+      for (int nextCallCount = 0; thread.isAlive(); Thread.sleep(Duration.ofNanos(100_000))) {
+        if (callCount.get() >= nextCallCount) {
+          thread.interrupt();
+          nextCallCount = callCount.get() + 3;
+        }
+      }
+      sender.closeChannel("receiver");
+
+      List<Integer> indexes =
+          Stream.generate(receiver::receive)
+              .takeWhile(Optional::isPresent)
+              .map(message -> ByteBuffer.wrap(message.orElseThrow().payload()).getInt())
+              .toList();
+      assertThat(indexes)
+          .hasSize(messageCount)
+          .isEqualTo(IntStream.range(0, messageCount).boxed().toList());
+    }
+  }
+
+  @Test
   void closeDuringReceiveLosesNoMessage() throws Exception {
     int messageCount = 300;
     try (Task sender = workers.sender.connect()) {
