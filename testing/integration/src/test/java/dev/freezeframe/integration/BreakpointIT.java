@@ -205,6 +205,44 @@ class BreakpointIT {
     run.waitUntilSucceeded();
   }
 
+  @Test
+  void stepReceivesEveryMessageInFlightBeforeItEndsAtABlockingReceive() {
+    probe
+        .addPythonTask(
+            workflow,
+            "sender",
+            """
+            task = freezeframe.connect(safepoints="cooperative")
+            for _ in range(40):
+                task.send("receiver", bytes(300_000))
+            append_line("sent", "")
+            task.receive()
+            """)
+        .sendsTo("receiver");
+    probe
+        .addPythonTask(
+            workflow,
+            "receiver",
+            """
+            task = freezeframe.connect(safepoints="cooperative")
+            wait_for_gate("start")
+            task.safepoint("start")
+            while task.receive():
+                pass
+            """)
+        .sendsTo("sender");
+    TestRun run = submitWithBreakpoint("receiver", "--at", "safepoint:start");
+    probe.waitForLines("sent", 1);
+    probe.openGate("start");
+    run.waitUntilFrozen();
+
+    assertThat(run.runJson("step", "receiver").path("state").asText()).isEqualTo("frozen");
+
+    assertThat(formatRows(run.runJson("channels").path("channels"), "sender", "received"))
+        .contains("sender 40");
+    run.runJson("cancel");
+  }
+
   private TestRun submitWithBreakpoint(Object... breakArguments) {
     TestRun run = workflow.submit("--paused");
     run.runJson("break", breakArguments);

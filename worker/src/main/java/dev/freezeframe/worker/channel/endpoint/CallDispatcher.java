@@ -28,6 +28,11 @@ final class CallDispatcher {
 
   private static final Duration POSTPONEMENT_INTERVAL = Duration.ofMillis(10);
 
+  /** How long a step waits for a message from a sender that does not answer. */
+  private static final long STEP_FETCH_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long STEP_POLL_NANOS = Duration.ofMillis(20).toNanos();
+
   private enum GateState {
     OPEN,
     /** Sends and variables take effect, so that a cooperative task can reach a safepoint. */
@@ -47,6 +52,7 @@ final class CallDispatcher {
     final Request request;
     final Epoch startEpoch;
     long startTimeoutNanos;
+    long stepWaitStartNanos;
     Hold hold = Hold.UNREPORTED;
 
     /** When the timeout expired, if that is not reported yet. */
@@ -123,6 +129,9 @@ final class CallDispatcher {
 
   void openGate(Gate newGate) {
     stepBlockReported &= newGate.epoch().equals(gate.epoch());
+    if (!newGate.epoch().equals(gate.epoch())) {
+      calls.values().forEach(call -> call.stepWaitStartNanos = openTime.getElapsedNanos());
+    }
     gate = newGate;
     gateState = GateState.OPEN;
     openTime.setRunning(true);
@@ -201,6 +210,7 @@ final class CallDispatcher {
       return;
     }
     Call call = new Call(connection, request, gate.epoch(), timeoutTime.getElapsedNanos());
+    call.stepWaitStartNanos = openTime.getElapsedNanos();
     calls.put(connection, call);
     if (request instanceof Request.Receive) {
       receiveCount++;
@@ -415,10 +425,20 @@ final class CallDispatcher {
     }
     reachability.startMonitoring();
     if (gate.stepping() && !stepBlockReported) {
+      reportStepBlockIfDue(call);
+    }
+    return null;
+  }
+
+  /** A receive blocks only if no message is in flight, or if none of them can be fetched. */
+  private void reportStepBlockIfDue(Call call) {
+    long waitedNanos = openTime.getElapsedNanos() - call.stepWaitStartNanos;
+    if (inbox.mayHaveBacklog() && waitedNanos < STEP_FETCH_TIMEOUT_NANOS) {
+      armTimer(STEP_POLL_NANOS);
+    } else {
       stepBlockReported = true;
       listener.onStepBlocked(gate.epoch());
     }
-    return null;
   }
 
   /**

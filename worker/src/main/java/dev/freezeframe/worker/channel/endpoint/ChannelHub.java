@@ -61,7 +61,8 @@ public final class ChannelHub {
         origin.sendData(PullAnswers.createUnavailable(pull));
         if (!context.hasLease() && pull.hasSender()) {
           // A restarted worker has lost the attempt, which the leader learns when it registers.
-          origin.sendData(PullAnswers.createFreezeNotice(pull, OptionalInt.of(0)));
+          origin.sendData(
+              PullAnswers.createFreezeNotice(pull, OptionalInt.of(0), /* logBytes= */ 0));
         }
       }
     }

@@ -124,6 +124,9 @@ final class Inbox {
     if (puller == null || !puller.getSender().equals(data.getSender())) {
       return;
     }
+    if (data.hasSenderFrozen()) {
+      puller.handleFreezeNotice(data);
+    }
     if (data.getSenderFrozen() && !stopped) {
       frozenSenders.markFrozen(puller, data.getFrozenDistance());
     } else if (data.hasSenderFrozen()) {
@@ -155,6 +158,11 @@ final class Inbox {
       window.markStarved();
     }
     return messages;
+  }
+
+  /** Returns whether a message that has been sent may have yet to arrive. */
+  boolean mayHaveBacklog() {
+    return pullers.values().stream().anyMatch(LogPuller::mayHaveBacklog);
   }
 
   /** Reports that the gate has closed, so that no receive needs a message for now. */

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,10 @@ final class LogPuller {
   private long fetchedCount;
   private long backlogBytes;
   private int nextRecordBytes;
+
+  /** The size of the log, for as long as its sender reports that it is frozen. */
+  private OptionalLong frozenLogBytes = OptionalLong.empty();
+
   private int creditBytes;
 
   /** What the current pull holds of the worker's budget. Unlike credit, it does not expire. */
@@ -103,6 +108,21 @@ final class LogPuller {
     return saved.getSenderSucceeded() || saved.getState().getClosed()
         ? Optional.of(Epoch.ZERO)
         : closeEpoch;
+  }
+
+  /** Returns false only if the log is known to have no record that has yet to be fetched. */
+  boolean mayHaveBacklog() {
+    return state != State.STOPPED
+        && (source.hasLive() || source.hasSaved())
+        && !isFetched()
+        && !frozenLogBytes.equals(OptionalLong.of(offset));
+  }
+
+  void handleFreezeNotice(ChannelData notice) {
+    frozenLogBytes =
+        notice.getSenderFrozen()
+            ? OptionalLong.of(notice.getOffset() + notice.getBacklogBytes())
+            : OptionalLong.empty();
   }
 
   void setSource(ChannelSource newSource) {

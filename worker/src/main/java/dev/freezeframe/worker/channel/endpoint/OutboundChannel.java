@@ -101,7 +101,10 @@ final class OutboundChannel {
     if (current != null
         && !current.pull().getCancelled()
         && !(frozenDistance.isPresent() && isClosed())) {
-      current.origin().sendData(PullAnswers.createFreezeNotice(current.pull(), frozenDistance));
+      current
+          .origin()
+          .sendData(
+              PullAnswers.createFreezeNotice(current.pull(), frozenDistance, log.getSizeBytes()));
     }
   }
 

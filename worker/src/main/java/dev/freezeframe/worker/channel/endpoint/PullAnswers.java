@@ -47,8 +47,10 @@ final class PullAnswers {
     return createBuilder(pull).setUnavailable(true).build();
   }
 
-  static ChannelData createFreezeNotice(ChannelPull pull, OptionalInt frozenDistance) {
+  static ChannelData createFreezeNotice(
+      ChannelPull pull, OptionalInt frozenDistance, long logBytes) {
     return createBuilder(pull)
+        .setBacklogBytes(Math.max(0, logBytes - pull.getOffset()))
         .setSenderFrozen(frozenDistance.isPresent())
         .setFrozenDistance(frozenDistance.orElse(0))
         .build();
