@@ -17,9 +17,12 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The {@code backtrace} and {@code exec} commands, from the command line to the sandbox. */
 class BacktraceAndExecIT {
@@ -57,6 +60,57 @@ class BacktraceAndExecIT {
     run.resume();
 
     run.waitUntilSucceeded();
+    assertThat(run.readArtifact("rows").lines().toList().getLast()).isEqualTo("edited");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void editThroughASessionThatWasOpenedBeforeTheSaveReachesTheArtifact(boolean staysOpen) {
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("rows", probe.createCommand("seq 500000 >rows")).outputs("rows");
+    TestRun run = workflow.submit("--paused");
+    run.runJson("break", "rows", "--at", "after");
+    run.resume();
+    run.waitUntilFrozen();
+    Path markers = cluster.createDirectory("markers");
+    String script =
+        probe.createCommand(
+            "touch %s/open; wait_for_gate edit; echo edited >>rows; touch %s/edited; wait_for_gate close"
+                .formatted(markers, markers));
+    var session =
+        CompletableFuture.supplyAsync(
+            () -> run.runCommand("exec", "rows", "--", "sh", "-c", script),
+            Thread::startVirtualThread);
+    Polling.waitUntil("exec has started", () -> Files.exists(markers.resolve("open")));
+    String peer =
+        run.getTask("rows").path("worker").asText().equals("worker-1") ? "worker-2" : "worker-1";
+    // The save cannot end without its second copy.
+    cluster.suspendNode(peer);
+    try {
+      run.resumeThroughApi();
+      Polling.waitUntil(
+          "the save has begun",
+          () -> run.getTask("rows").path("waiting_detail").asText().contains("outputs"));
+      run.pause();
+      run.runJson("break", "row*", "--at", "after");
+    } finally {
+      cluster.resumeNode(peer);
+    }
+    run.resumeThroughApi();
+    run.waitUntilFrozen();
+
+    probe.openGate("edit");
+    Polling.waitUntil("the edit is complete", () -> Files.exists(markers.resolve("edited")));
+    if (!staysOpen) {
+      probe.openGate("close");
+      session.join().expectExitCode(0);
+    }
+    run.resume();
+
+    run.waitUntilSucceeded();
+    probe.openGate("close");
+    session.join();
     assertThat(run.readArtifact("rows").lines().toList().getLast()).isEqualTo("edited");
   }
 

@@ -22,6 +22,11 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
+  public void markLaunched() {
+    attempt.endpoint.markLaunched();
+  }
+
+  @Override
   public void openGate(Gate gate) {
     enterEpoch(gate.epoch());
     attempt.history.executionEpoch = gate.epoch();

@@ -100,7 +100,6 @@ final class SimulatedAttempt implements TaskExecution {
   public void launchCommand(Runnable onLaunched) {
     scheduleIo(
         () -> {
-          endpoint.markLaunched();
           task.loadProgram(simulation.state.getWorkload(id.getRun()).scripts().apply(id));
           onLaunched.run();
         });

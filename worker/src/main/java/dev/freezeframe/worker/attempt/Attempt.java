@@ -97,12 +97,14 @@ public final class Attempt {
   /** The value of {@link #readTimeoutClock} from which the task's timeout counts. */
   private Duration timeoutStart = Duration.ZERO;
 
+  private boolean sandboxCreated;
   private boolean commandStarted;
   private boolean hasExpiredWait;
   private boolean launchedByStep;
   private boolean keepsDisturbed = true;
   private volatile boolean held;
   private volatile boolean hasSent;
+  private Optional<Epoch> saveEpoch = Optional.empty();
   private Optional<Epoch> reportedResultEpoch = Optional.empty();
   private Optional<Epoch> endedStepEpoch = Optional.empty();
 
@@ -236,6 +238,7 @@ public final class Attempt {
     if (!held) {
       advanceStage();
     } else if (isDeferringPause()) {
+      startCommandIfDue();
       answerSafepointCalls();
     }
     phases.setPhase(held ? PhaseClock.Phase.UNMEASURED : getPhase());
@@ -353,13 +356,14 @@ public final class Attempt {
   private void advanceStage() {
     switch (stage) {
       case PREPARED -> launchCommand();
+      case LAUNCHING -> startCommandIfDue();
       case EXECUTING -> {
         answerSafepointCalls();
         enforceTimeout();
       }
       case TERMINATED -> saveResult();
       case SAVED -> reportResult();
-      case PREPARING, LAUNCHING, TIMING_OUT, SAVING, RETAINED, DESTROYING, REAPED -> {}
+      case PREPARING, TIMING_OUT, SAVING, RETAINED, DESTROYING, REAPED -> {}
     }
   }
 
@@ -389,8 +393,19 @@ public final class Attempt {
     } else if (evaluateBreakpoints(Location.Kind.BEFORE)) {
       enterStage(Stage.LAUNCHING, "nothing holds the attempt");
       launchedByStep = isStepping();
-      ports.execution().launchCommand(() -> postTransition(Stage.LAUNCHING, Stage.EXECUTING));
+      ports.execution().launchCommand(() -> postEvent(() -> sandboxCreated = true));
       setActivity(ActivityReport.Activity.EXECUTING);
+    }
+  }
+
+  /**
+   * Only the thaw that follows EXECUTING starts the command. Until then a cut shows the attempt as
+   * not started, so a breakpoint that was set during the launch has to hold it.
+   */
+  private void startCommandIfDue() {
+    if (stage == Stage.LAUNCHING && sandboxCreated && evaluateBreakpoints(Location.Kind.BEFORE)) {
+      enterStage(Stage.EXECUTING, "nothing holds the attempt");
+      ports.endpoint().markLaunched();
     }
   }
 
@@ -432,6 +447,7 @@ public final class Attempt {
     if (evaluateEndBreakpoints()) {
       enterStage(Stage.SAVING, "nothing holds the attempt");
       saveRound = assignment.getSaveRound();
+      saveEpoch = Optional.of(getEpoch());
       setActivity(ActivityReport.Activity.SAVING_OUTPUTS);
       ports
           .execution()
@@ -455,7 +471,7 @@ public final class Attempt {
       // No producer can finish during a step of this task.
       endStep();
     } else if (!isCurrentEpoch(reportedResultEpoch) && evaluateEndBreakpoints()) {
-      if (ports.execution().wasTouchedSinceSave()) {
+      if (mayHaveUnsavedEdits()) {
         enterStage(Stage.TERMINATED, "exec may have changed the saved files");
         saveResult();
         return;
@@ -473,6 +489,15 @@ public final class Attempt {
                   .setSaveRound(saveRound)
                   .setResult(result.toBuilder().setPhaseTimes(times)));
     }
+  }
+
+  /**
+   * A command of {@code exec} that stays open causes one save per epoch, so the attempt still ends.
+   * It is read first, because its end counts as a touch.
+   */
+  private boolean mayHaveUnsavedEdits() {
+    return (ports.execution().hasOpenExec() && !isCurrentEpoch(saveEpoch))
+        || ports.execution().wasTouchedSinceSave();
   }
 
   /** Neither a success nor a failure counts if a disturbed or held sender may have led to it. */

@@ -34,6 +34,9 @@ public interface TaskEndpoint {
   /** Learns the current attempt of a receiver. What earlier ones consumed is in flight again. */
   default void updateReceiver(AttemptId receiver) {}
 
+  /** Records that the command is about to start, which later cuts show as executing. */
+  default void markLaunched() {}
+
   /** Opens the gate, or changes the settings of an open one. */
   void openGate(Gate gate);
 

@@ -82,7 +82,12 @@ public interface TaskExecution {
    */
   void saveResult(Termination termination, Consumer<AttemptResult> onSaved);
 
-  /** Returns whether {@code exec} has started a command since the last {@link #saveResult}. */
+  /** Returns whether a command of {@code exec} is running in the sandbox. */
+  default boolean hasOpenExec() {
+    return false;
+  }
+
+  /** Returns whether a command of {@code exec} has started or ended since {@link #saveResult}. */
   default boolean wasTouchedSinceSave() {
     return false;
   }

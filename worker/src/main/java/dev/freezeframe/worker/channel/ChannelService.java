@@ -139,7 +139,6 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     @Override
     public void markLaunched(Supplier<List<SandboxProcess>> processLister) {
       localAttempt.setProcessLister(processLister);
-      loop.runAndWait(endpoint::markLaunched);
     }
 
     @Override

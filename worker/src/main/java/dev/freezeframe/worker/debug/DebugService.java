@@ -17,7 +17,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Serves {@link DebugMethods}. */
@@ -25,17 +24,18 @@ public final class DebugService {
   private static final int MAX_OPERATION_COUNT = 32;
 
   private final Function<AttemptId, Optional<Sandbox>> sandboxFinder;
-  private final Consumer<AttemptId> execListener;
+  private final Function<AttemptId, Runnable> execListener;
   private final Function<AttemptId, Runnable> sandboxHolder;
   private final Semaphore operationPermits = new Semaphore(MAX_OPERATION_COUNT);
 
   /**
-   * {@code execListener} runs before each command of {@code exec}. {@code sandboxHolder} prevents
-   * the eviction of a failed attempt's sandbox until its result has been run.
+   * {@code execListener} runs before each command of {@code exec}, and its result after it. {@code
+   * sandboxHolder} prevents the eviction of a failed attempt's sandbox until its result has been
+   * run.
    */
   public DebugService(
       Function<AttemptId, Optional<Sandbox>> sandboxFinder,
-      Consumer<AttemptId> execListener,
+      Function<AttemptId, Runnable> execListener,
       Function<AttemptId, Runnable> sandboxHolder) {
     this.sandboxHolder = sandboxHolder;
     this.execListener = execListener;
@@ -71,14 +71,18 @@ public final class DebugService {
   private void runSession(ExecRequest request, RpcStream stream)
       throws RpcException, InterruptedException {
     Sandbox sandbox = getSandbox(request.getAttempt());
-    execListener.accept(request.getAttempt());
-    runOperation(
-        () -> {
-          try (var session =
-              new ExecSession(request, stream.getInputStream(), stream.getOutputStream())) {
-            return session.runCommand(sandbox);
-          }
-        });
+    Runnable recordEnd = execListener.apply(request.getAttempt());
+    try {
+      runOperation(
+          () -> {
+            try (var session =
+                new ExecSession(request, stream.getInputStream(), stream.getOutputStream())) {
+              return session.runCommand(sandbox);
+            }
+          });
+    } finally {
+      recordEnd.run();
+    }
   }
 
   private Sandbox getSandbox(AttemptId attempt) throws RpcException {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +27,7 @@ final class AttemptExecution implements TaskExecution {
   private final TaskExecution.Listener listener;
   private final Runnable onDestroyed;
   private final BlockingQueue<Step> pendingSteps = new LinkedBlockingQueue<>();
+  private final AtomicInteger openExecCount = new AtomicInteger();
   private final Thread thread = Thread.ofVirtual().unstarted(this::runSteps);
 
   /** Completes once no process exists and none can be started. */
@@ -175,10 +177,20 @@ final class AttemptExecution implements TaskExecution {
     pendingSteps.add(() -> onSaved.accept(steps.saveResult(termination)));
   }
 
-  /** Thread-safe. */
-  void recordExec() {
+  /** Returns the action that records the command's end. Thread-safe. */
+  Runnable recordExec() {
     steps.recordExec();
+    openExecCount.incrementAndGet();
     touchedSinceSave = true;
+    return () -> {
+      touchedSinceSave = true;
+      openExecCount.decrementAndGet();
+    };
+  }
+
+  @Override
+  public boolean hasOpenExec() {
+    return openExecCount.get() > 0;
   }
 
   @Override

@@ -88,9 +88,13 @@ public final class ExecutionService implements AttemptPorts.Factory {
     return new AttemptPorts(execution, endpoint.getTaskEndpoint());
   }
 
-  /** Marks the result of {@code attempt} as one that need not follow from its inputs. */
-  public void recordExec(AttemptId attempt) {
-    Optional.ofNullable(executions.get(attempt)).ifPresent(entry -> entry.execution().recordExec());
+  /**
+   * Marks the result of {@code attempt} as one that need not follow from its inputs, and returns
+   * the action that records the end of the command.
+   */
+  public Runnable recordExec(AttemptId attempt) {
+    Entry entry = executions.get(attempt);
+    return entry == null ? () -> {} : entry.execution().recordExec();
   }
 
   /** Keeps the sandbox of {@code attempt}, should it fail or have failed, until the result runs. */

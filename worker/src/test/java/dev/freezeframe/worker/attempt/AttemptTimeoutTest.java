@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.RunDirective;
 import dev.freezeframe.protocol.Termination;
@@ -104,6 +106,35 @@ class AttemptTimeoutTest {
     assertThat(ports.killed).as("killed at the timeout").isTrue();
   }
 
+  @Test
+  void beforeBreakpointThatWasSetDuringTheLaunchHoldsTheCommandAndItsTimeout() {
+    ports.postponesLaunch = true;
+    advanceTime(attempt, Duration.ZERO);
+    context.mode = RunDirective.Mode.PAUSED;
+    advanceTime(attempt, Duration.ZERO);
+    ports.onLaunched.run();
+    advanceTime(attempt, Duration.ZERO);
+    context.breakpoints.add(
+        Breakpoint.newBuilder()
+            .setId(1)
+            .setGlob("*")
+            .setLocation(Location.newBuilder().setKind(Location.Kind.BEFORE))
+            .build());
+
+    context.mode = RunDirective.Mode.RUNNING;
+    advanceTime(attempt, Duration.ZERO);
+    advanceTime(attempt, TIMEOUT);
+
+    assertThat(ports.thawed).as("started at the hit").isFalse();
+    assertThat(ports.killed).as("killed at the hit").isFalse();
+    assertThat(context.report.getHitsCount()).isEqualTo(1);
+
+    attempt.updateAssignment(Assignment.newBuilder().setReleasedHitOrdinal(1).build());
+    advanceTime(attempt, Duration.ZERO);
+    assertThat(ports.thawed).as("started after the release").isTrue();
+    assertThat(context.report.getHitsCount()).isEqualTo(1);
+  }
+
   private void advanceTime(Attempt attempt, Duration duration) {
     thread.advanceTime(duration);
     attempt.reconcile();
@@ -112,6 +143,8 @@ class AttemptTimeoutTest {
   /** A run on a worker with a valid lease. */
   private static final class FakeContext implements AttemptContext {
     private final SlotQueue slots;
+    private final List<Breakpoint> breakpoints = new ArrayList<>();
+    private final WorkerReport.Builder report = WorkerReport.newBuilder();
     private boolean hasLease = true;
     private RunDirective.Mode mode = RunDirective.Mode.RUNNING;
 
@@ -126,7 +159,11 @@ class AttemptTimeoutTest {
 
     @Override
     public RunDirective getDirective() {
-      return RunDirective.newBuilder().setEpoch(1).setMode(mode).build();
+      return RunDirective.newBuilder()
+          .setEpoch(1)
+          .setMode(mode)
+          .addAllBreakpoints(breakpoints)
+          .build();
     }
 
     @Override
@@ -136,7 +173,7 @@ class AttemptTimeoutTest {
 
     @Override
     public WorkerReport.Builder getNextReport() {
-      return WorkerReport.newBuilder();
+      return report;
     }
 
     @Override
@@ -157,6 +194,9 @@ class AttemptTimeoutTest {
   private static final class FakePorts implements TaskExecution, TaskEndpoint {
     private boolean killed;
     private boolean gateOpen;
+    private boolean thawed;
+    private boolean postponesLaunch;
+    private Runnable onLaunched = () -> {};
     private boolean postponesThaw;
     private Runnable onThawed = () -> {};
     private Duration frozenSenderTime = Duration.ZERO;
@@ -178,8 +218,11 @@ class AttemptTimeoutTest {
     }
 
     @Override
-    public void launchCommand(Runnable onLaunched) {
-      onLaunched.run();
+    public void launchCommand(Runnable callback) {
+      onLaunched = callback;
+      if (!postponesLaunch) {
+        callback.run();
+      }
     }
 
     @Override
@@ -191,7 +234,9 @@ class AttemptTimeoutTest {
     public void stopProcesses(Runnable onStopped) {}
 
     @Override
-    public void thawProcesses() {}
+    public void thawProcesses() {
+      thawed = true;
+    }
 
     @Override
     public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {}

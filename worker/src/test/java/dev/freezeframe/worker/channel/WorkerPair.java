@@ -113,6 +113,7 @@ final class WorkerPair implements AutoCloseable {
     endpoint.open(senders, receivers, socketDirectory);
     endpoint.markLaunched(
         () -> List.of(new SandboxProcess(7, 1, 'T', "listed at " + System.nanoTime())));
+    endpoint.getTaskEndpoint().markLaunched();
     endpoint.getTaskEndpoint().openGate(new TaskEndpoint.Gate(new Epoch(1), Set.of(), false));
     return new Node(
         transport,

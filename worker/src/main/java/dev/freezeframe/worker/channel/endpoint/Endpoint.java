@@ -116,6 +116,7 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
+  @Override
   public void markLaunched() {
     synchronized (context) {
       if (stage == CutPart.Stage.NOT_STARTED) {
