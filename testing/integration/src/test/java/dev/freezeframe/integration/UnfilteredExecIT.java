@@ -1,13 +1,11 @@
 package dev.freezeframe.integration;
 
-import static dev.freezeframe.fixture.Polling.waitUntil;
 import static dev.freezeframe.integration.TruthfulFreezeIT.continueProcessesOnWorker;
 import static dev.freezeframe.integration.TruthfulFreezeIT.openSession;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.fixture.CommandResult;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -22,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * A worker that may install no seccomp filter does not hold a task in which {@code exec} is open.
+ * A worker without namespaces and {@code CAP_SYS_ADMIN} holds a task in which {@code exec} is open.
  */
 class UnfilteredExecIT {
   @RegisterExtension
@@ -56,16 +54,6 @@ class UnfilteredExecIT {
   }
 
   @Test
-  void taskThatSomethingElseContinuesIsStoppedAgainOrReportedMissing() {
-    continueProcessesOnWorker(cluster, run, "a");
-
-    waitUntil(
-        "the run is no longer reported frozen",
-        () -> cluster.getClient().getStatus(run.id()).state() == RunState.PARTIALLY_FROZEN);
-  }
-
-  @Test
-  @KnownIssue("sigcont-continues-task-with-open-exec")
   void foreignContinueSignalLetsNoTaskExecuteWhileExecIsOpen() throws Exception {
     var expectedCounts = probe.countHeartbeats("a");
 
@@ -73,5 +61,6 @@ class UnfilteredExecIT {
 
     probe.expectNoHeartbeats("a");
     assertThat(probe.countHeartbeats("a")).isEqualTo(expectedCounts);
+    assertThat(cluster.getClient().getStatus(run.id()).state()).isEqualTo(RunState.FROZEN);
   }
 }

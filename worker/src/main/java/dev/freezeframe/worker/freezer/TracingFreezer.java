@@ -40,6 +40,9 @@ public final class TracingFreezer implements Freezer {
   /** While it is set, no hold is attempted, which would compete with that tracer's attachments. */
   private boolean foreignTracerFound;
 
+  /** A {@link GroupStopCheck} has failed in this stop, and no verification has reported that. */
+  private volatile boolean continuedWhileTraced;
+
   /** The parameters after {@code freezer} are those of {@link TaskTracer}. */
   public TracingFreezer(
       Freezer freezer,
@@ -58,6 +61,7 @@ public final class TracingFreezer implements Freezer {
 
   @Override
   public synchronized void beginStop() throws IOException {
+    continuedWhileTraced = false;
     examination = Optional.empty();
     boolean busy = tracer.isBusy();
     tracer.beginStop();
@@ -96,9 +100,13 @@ public final class TracingFreezer implements Freezer {
   @Override
   public synchronized boolean verifyStop() throws IOException {
     if (tracer.isBusy()
-        || (freezer.verifyStop() && !hasForeignTracer() && !tracer.mayHaveExecuted())) {
+        || (!continuedWhileTraced
+            && freezer.verifyStop()
+            && !hasForeignTracer()
+            && !tracer.mayHaveExecuted())) {
       return true;
     }
+    continuedWhileTraced = false;
     hold = Optional.empty();
     return false;
   }
@@ -157,14 +165,19 @@ public final class TracingFreezer implements Freezer {
     if (obstacle.isPresent()) {
       throw new UntraceableProcessException(obstacle.get());
     }
+    Optional<GroupStopCheck> check =
+        freezer.usesSignals(pid) ? Optional.of(new GroupStopCheck(pid)) : Optional.empty();
     Closeable release =
         addDebugger(
             new TaskTracer.Debugger(candidate -> candidate == pid, /* mayContinue= */ false));
     try {
       Closeable permission = freezer.permitTracing(pid);
       return () -> {
-        try (release) {
-          permission.close();
+        try (release;
+            permission) {
+          if (check.filter(GroupStopCheck::wasContinued).isPresent()) {
+            continuedWhileTraced = true;
+          }
         }
       };
     } catch (IOException | RuntimeException e) {

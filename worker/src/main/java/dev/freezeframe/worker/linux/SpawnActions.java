@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -25,6 +26,7 @@ public final class SpawnActions {
   private static final int CAP_SYS_ADMIN = 21;
   private static final int CAP_SYS_PTRACE = 19;
   private static final int PR_SET_PDEATHSIG = 1;
+  private static final int PR_SET_NO_NEW_PRIVS = 38;
   private static final int PR_CAP_AMBIENT = 47;
   private static final int PR_CAP_AMBIENT_RAISE = 2;
   private static final int SECCOMP_SET_MODE_FILTER = 1;
@@ -199,8 +201,21 @@ public final class SpawnActions {
   }
 
   /**
-   * Installs {@code filter}, which takes {@code CAP_SYS_ADMIN} in the process's user namespace, and
-   * sends its listener over a socket. If the kernel refuses the filter, nothing is sent.
+   * Lets a process with the worker's capabilities install a filter. Without {@code CAP_SYS_ADMIN}
+   * that takes {@code no_new_privs}, which disables set-user-ID programs and file capabilities.
+   */
+  public void permitFilters() {
+    int pid = (int) ProcessHandle.current().pid();
+    String capabilities = ThreadStatus.readStatus(new ProcessTable(), pid, pid).getField("CapEff");
+    if (!new BigInteger("0" + capabilities, 16).testBit(CAP_SYS_ADMIN)) {
+      addCall("set no_new_privs", SystemCall.PRCTL, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    }
+  }
+
+  /**
+   * Installs {@code filter}, which takes {@code CAP_SYS_ADMIN} in the process's user namespace or
+   * {@link #permitFilters}, and sends its listener over a socket. If the kernel refuses the filter,
+   * nothing is sent.
    *
    * @param freeDescriptorNumber the lowest descriptor number that is not in use
    */

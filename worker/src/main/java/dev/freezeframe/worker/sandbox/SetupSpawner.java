@@ -193,6 +193,9 @@ final class SetupSpawner implements AutoCloseable {
             entry.init(),
             main -> {
               if (handler.isPresent()) {
+                if (!usesNamespaces()) {
+                  main.permitFilters();
+                }
                 main.tryInstallFilter(
                     handler.get().filter(), LISTENER_SOCKET_NUMBER, DESCRIPTOR_COUNT);
               }
