@@ -8,3 +8,6 @@ Each was tried on the real system.
 - **An upload to a worker with a stalled disk waits 2 minutes per try.** With `fsync` blocked on one of three workers, four submissions succeeded after 121, 1, 1 and 1 s.
   The retry and the later uploads avoid that worker.
 - **A `backtrace` that delays a sender's thaw lets its receiver time out.** With a thaw delayed by 12 s, the receiver kept all 50 rows.
+- **Under `--on-failure continue`, a receiver is stopped although its blocked sender has closed their channel.** It is. In the chain of channels `f`, `s`, `r`, the failure of `f`
+  ended the run while `r` was working. But `r` depends on `f`, and the policy covers only tasks that do not: a restart of `f` reran `r` even where it had already succeeded.
+  No result is wrong, and an `r` that had succeeded kept its output.
