@@ -25,6 +25,9 @@ public record DrainStatus(
     DRAINED
   }
 
-  /** An attempt that is assigned to a worker of the machine, or whose sandbox is held there. */
+  /**
+   * An attempt that is assigned to a worker of the machine, whose sandbox is held there, or whose
+   * cut may have its last copy there.
+   */
   public record LiveTask(String run, String task, int attempt, String worker) {}
 }

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.http.documents;
 
 import dev.freezeframe.api.cluster.DrainStatus;
 import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.maintenance.BundleReference;
 import dev.freezeframe.coordinator.storage.maintenance.UnrecordedLog;
@@ -48,11 +49,7 @@ public record DrainProgress(MachineId machine, ClusterView cluster) {
 
   private Stream<DrainStatus.LiveTask> listLiveTasks(RunView run) {
     return IntStream.range(0, run.tasks().size())
-        .filter(
-            task ->
-                (run.tasks().get(task).getPhase() == TaskState.Phase.ASSIGNED
-                        || run.tasks().get(task).getCurrent().getSandboxRetained())
-                    && isOnMachine(run.tasks().get(task).getCurrent().getWorker()))
+        .filter(task -> mayDependOnMachine(run, run.tasks().get(task)))
         .mapToObj(
             task -> {
               AttemptState attempt = run.tasks().get(task).getCurrent();
@@ -62,6 +59,22 @@ public record DrainProgress(MachineId machine, ClusterView cluster) {
                   attempt.getNumber(),
                   attempt.getWorker().getWorker());
             });
+  }
+
+  /** The part of a cut whose worker is lost has only a backup left, which can be on any machine. */
+  private boolean mayDependOnMachine(RunView run, TaskState state) {
+    Incarnation worker = state.getCurrent().getWorker();
+    if (state.getPhase() != TaskState.Phase.ASSIGNED) {
+      return state.getCurrent().getSandboxRetained() && isOnMachine(worker);
+    }
+    return isOnMachine(worker) || (RunStates.isPaused(run.header()) && !isReachable(worker));
+  }
+
+  private boolean isReachable(Incarnation incarnation) {
+    WorkerState worker = cluster.workers().get(WorkerId.of(incarnation));
+    return worker != null
+        && worker.getRegistration().getIncarnation().equals(incarnation)
+        && cluster.reachableWorkers().contains(WorkerId.of(incarnation));
   }
 
   /** Repair removes a drained holder only once two intact copies elsewhere are reachable. */

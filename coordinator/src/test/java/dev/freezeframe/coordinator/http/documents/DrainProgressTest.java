@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DrainProgressTest {
   @Test
@@ -50,12 +52,31 @@ class DrainProgressTest {
     assertThat(status.tasks()).map(DrainStatus.LiveTask::worker).containsExactly("drained");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "FROZEN, unreachable, 0, DRAINING",
+    "FROZEN, first, 7, DRAINING",
+    "FROZEN, first, 0, DRAINED",
+    "RUNNING, unreachable, 0, DRAINED"
+  })
+  void waitsForACutWhoseWorkerIsLost(
+      RunHeader.State runState, String worker, long nonce, DrainStatus.State expectedState) {
+    TaskState.Builder task = TaskState.newBuilder().setPhase(TaskState.Phase.ASSIGNED);
+    task.getCurrentBuilder().getWorkerBuilder().setWorker(worker).setNonce(nonce);
+
+    DrainStatus status =
+        describeDrain(RunHeader.newBuilder().setState(runState).build(), task.build());
+
+    assertThat(status.state()).isEqualTo(expectedState);
+  }
+
   /** Each worker is on the machine of the same name. */
   private static ClusterView createCluster() {
     Map<WorkerId, WorkerState> workers = new HashMap<>();
     for (String name : List.of("drained", "first", "second", "unreachable")) {
       WorkerState.Builder worker = WorkerState.newBuilder();
       worker.getRegistrationBuilder().getAddressBuilder().setMachine(name);
+      worker.getRegistrationBuilder().getIncarnationBuilder().setWorker(name);
       workers.put(new WorkerId(name), worker.build());
     }
     return new ClusterView(
@@ -87,9 +108,13 @@ class DrainProgressTest {
             .setCurrent(attempt)
             .addEarlier(attempt)
             .build();
+    return describeDrain(RunHeader.getDefaultInstance(), task);
+  }
+
+  private static DrainStatus describeDrain(RunHeader header, TaskState task) {
     TaskGraph graph =
         new TaskGraph(WorkflowPlan.newBuilder().addTasks(TaskPlan.getDefaultInstance()).build());
-    RunView run = new RunView(RunHeader.getDefaultInstance(), graph, List.of(task), List.of());
+    RunView run = new RunView(header, graph, List.of(task), List.of());
 
     return new DrainProgress(new MachineId("drained"), createCluster())
         .describeDrain(List.of(run), false);
