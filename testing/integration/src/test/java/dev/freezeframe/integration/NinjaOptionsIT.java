@@ -1,5 +1,6 @@
 package dev.freezeframe.integration;
 
+import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.SubmitOptions;
@@ -11,6 +12,7 @@ import dev.freezeframe.ninja.run.BuildLoader;
 import dev.freezeframe.ninja.run.NinjaBuild;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -149,10 +151,30 @@ class NinjaOptionsIT {
   @Test
   void sameCommandContinuesWithTheUnfinishedRun() throws Exception {
     TestRun interrupted = submitWithoutClient("sleep 5");
+    interrupted.pauseThroughApi();
+    Path outputFile = cluster.createDirectory("client").resolve("output");
 
-    CommandResult result = project.runNinja().expectSuccess();
+    Process client =
+        cluster
+            .getCli()
+            .createProcessBuilder("ninja", "-C", project.getBuildDirectory())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    try {
+      String expectedLine = "Continuing with run " + interrupted.id() + ",";
+      waitUntil(
+          "the client has adopted the run",
+          () -> Files.readString(outputFile).contains(expectedLine));
+      interrupted.resumeThroughApi();
+      assertThat(client.waitFor()).isZero();
+    } finally {
+      client.destroyForcibly();
+    }
 
-    assertThat(result.parseJson().path("run").asText()).isEqualTo(interrupted.id());
+    assertThat(cluster.runJson("list").path("runs").findValuesAsText("run"))
+        .last()
+        .isEqualTo(interrupted.id());
     assertThat(project.resolveOutput("copy")).hasContent("1");
     assertThat(project.buildTargets()).isEmpty();
   }
