@@ -8,13 +8,13 @@
 - **Fix:** The attempt is disturbed if the descriptor is now closed or a regular file, on neither of which the call can have been blocked.
   Otherwise `SharedDescriptors` assumes a replacement in any process that has or has had a second thread, for reads, writes, `accept`,
   `connect`, locks and splices. Standard tools and connections of the task API are exempt. An ended thread shows in the difference between
-  the page faults of the process and those of its remaining thread.
+  the CPU time or page faults of the process and those of its remaining thread.
 - **Cost:** A task without channels runs again after any pause that finds one of several threads blocked on a descriptor, and defers pauses
   from its fourth attempt. Java programs and Python scripts with threads count as clock readers, so pauses of over 2 s reran them before.
 - **Test:** `InterruptedCallTest#callWhoseDescriptorAnotherThreadHasChangedDisturbs`, `#callWhoseDescriptorIsNowAnotherPipeDisturbs` and
   `#callWhoseDescriptorAnEndedThreadHasReplacedDisturbs`, `CompletedCallIT#blockedReadKeepsThePipeThatAnotherThreadHasReplaced`;
   `#blockedReadOfATaskWithAChannelKeepsItsPipe` for what is open
-- **Still open:** A stop of up to 1 s of a task with channels, and a replacement by a connection of the task API.
+- **Still open:** A stop of up to 1 s of a task with channels, any stop [after its third disturbed attempt](polling-task-with-channel-never-finishes.md), and a replacement by a connection of the task API.
 - **Why the worker cannot see it:** Two programs called `dup2(4, 3)`, one before and one after its thread had blocked in `read(3)`. Before
   any stop, that thread's `syscall`, `wchan`, `stack`, `fd`, `fdinfo`, `io` and context switch counts were identical in both (as root,
   Linux 7.3). `kcmp` compares only descriptors, and the call's file no longer has one. The stop drops that reference before the first trap.

@@ -244,6 +244,50 @@ class DisturbedAttemptIT {
     assertDeadlineIsMet(run);
   }
 
+  @Test
+  void threadedTaskWithAChannelFinishesUnderRepeatedPauses() throws InterruptedException {
+    workflow.writeSource(
+        "reader.c",
+        """
+        #include <pthread.h>
+        #include <unistd.h>
+        void *read_input(void *unused) { char byte; write(1, "\\n", 1); read(0, &byte, 1); return 0; }
+        int main(void) { pthread_t thread; pthread_create(&thread, 0, read_input, 0); pthread_join(thread, 0); }
+        """);
+    String script = "cc -pthread reader.c; wait_for_gate end | ./a.out >>$PROBE/ready";
+    workflow.addTask("test", probe.createCommand(script)).inputs("reader.c").sendsTo("receiver");
+
+    assertFourthAttemptSurvivesPauses(1);
+  }
+
+  @Test
+  void pollingTaskWithAChannelFinishesUnderRepeatedPauses() throws InterruptedException {
+    String script =
+        """
+        if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; fi
+        (wait_for_gate end; : >done) & echo >>$PROBE/ready
+        until [ -e done ]; do sleep 1; done
+        """;
+    workflow.addTask("test", probe.createCommand(script)).sendsTo("receiver");
+
+    assertFourthAttemptSurvivesPauses(8);
+  }
+
+  /** One pause must disturb each of the first three attempts of {@code test}. */
+  private void assertFourthAttemptSurvivesPauses(int pauseCount) throws InterruptedException {
+    workflow.addTask("receiver", "true");
+    TestRun run = workflow.submit();
+
+    for (int index = 1; index <= 3 + pauseCount; index++) {
+      probe.waitForLines("ready", Math.min(index, 4));
+      holdPause(run, Duration.ofMillis(1500));
+    }
+    probe.openGate("end");
+
+    run.waitUntilSucceeded();
+    assertThat(probe.listStartedAttempts("test")).containsExactly(1, 2, 3, 4);
+  }
+
   private void assertDeadlineIsMetAfterSubsecondPauses() throws InterruptedException {
     TestRun run = workflow.submit();
     probe.waitForLines("ready", 1);

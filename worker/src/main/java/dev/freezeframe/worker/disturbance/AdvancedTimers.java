@@ -40,9 +40,13 @@ final class AdvancedTimers {
     /** A thread that has begun another wait does not continue this entry. */
     boolean hasEndedBefore(Timer next, long stopNanos) {
       return timer.endsWithCall()
-          && ((addsUp && timer.timeout().isPollingInterval())
+          && ((isPollingSleep() && stopNanos - getExpiryNanos(this) >= 0)
               || stopNanos - latestExpiryNanos > 0
               || next.timeout().earliestExpiryNanos() - latestExpiryNanos > 0);
+    }
+
+    boolean isPollingSleep() {
+      return addsUp && timer.timeout().isPollingInterval();
     }
 
     boolean isAdvanced() {
@@ -82,7 +86,7 @@ final class AdvancedTimers {
   private Optional<Entry> createEntry(Timer timer, Sample sample, Optional<Entry> continued) {
     boolean addsUp = timer.kind() == TimerKind.SLEEP && sample.addsUpSleeps();
     boolean isPolling =
-        continued.isEmpty()
+        continued.map(Entry::isPollingSleep).orElse(true)
             && timer.kind() != TimerKind.EXACT
             && timer.timeout().isPollingInterval();
     if (isPolling && !addsUp) {

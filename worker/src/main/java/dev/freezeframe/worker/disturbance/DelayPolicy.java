@@ -4,8 +4,16 @@ package dev.freezeframe.worker.disturbance;
  * The properties of an attempt that decide which delays count.
  *
  * @param isObserved whether its system calls wait for the worker
- * @param countsShortStops whether stops of any length add up for a script that may read a clock and
- *     for successive sleeps, and disturb a call whose descriptor another thread can have replaced.
- *     That needs an attempt whose successors can defer pauses, or else the task might never finish.
+ * @param countsShortStops whether stops of any length add up for a script that may read a clock,
+ *     and count as suspicions. That needs an attempt whose successors can defer pauses, or else the
+ *     task might never finish.
+ * @param countsSuspicions whether it is disturbed by what clock-free programs also do: successive
+ *     sleeps, and a call whose descriptor another thread can have replaced. A task that cannot
+ *     defer pauses finishes only if its later attempts do not count them.
  */
-public record DelayPolicy(boolean isObserved, boolean countsShortStops) {}
+public record DelayPolicy(boolean isObserved, boolean countsShortStops, boolean countsSuspicions) {
+  /** Counts suspicions. */
+  public DelayPolicy(boolean isObserved, boolean countsShortStops) {
+    this(isObserved, countsShortStops, /* countsSuspicions= */ true);
+  }
+}

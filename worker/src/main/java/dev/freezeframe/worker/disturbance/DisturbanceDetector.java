@@ -138,13 +138,14 @@ public final class DisturbanceDetector {
     currentStop.ifPresent(stop -> stop.needsReinspection = true);
   }
 
-  /**
-   * Returns whether a mere suspicion about the current stop justifies a rerun. A short stop does so
-   * only if the {@link DelayPolicy} counts it.
-   */
+  /** Returns whether a mere suspicion about the current stop justifies a rerun. */
   public boolean countsCurrentStop() {
-    return policy.countsShortStops()
-        || currentStop.filter(stop -> stop.getLength().compareTo(LONG_DELAY) > 0).isPresent();
+    return countsSuspicions(
+        currentStop.filter(stop -> stop.getLength().compareTo(LONG_DELAY) > 0).isPresent());
+  }
+
+  private boolean countsSuspicions(boolean isLongDelay) {
+    return policy.countsSuspicions() && (isLongDelay || policy.countsShortStops());
   }
 
   /** Returns what must be inspected if the current stop is to end now. */
@@ -307,7 +308,7 @@ public final class DisturbanceDetector {
             length,
             unsampledStops.length,
             unsampledStops.stopCount,
-            /* addsUpSleeps= */ isLong || policy.countsShortStops()));
+            /* addsUpSleeps= */ countsSuspicions(isLong)));
     firstClockReader = firstClockReader.or(findings::clockReader);
     if (isLong
         && findings.clockReader().isPresent()

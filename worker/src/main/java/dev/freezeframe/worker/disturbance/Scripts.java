@@ -79,7 +79,7 @@ final class Scripts {
         .limit(1)
         .anyMatch(
             process ->
-                new HelperPrograms(process, processes, /* countsTimeouts= */ true)
+                new HelperPrograms(process, processes)
                     .mayStartUnknownProgram(new ScriptText(command), blockedProgram));
   }
 
@@ -96,7 +96,11 @@ final class Scripts {
               .map(ScriptText::new)
               .filter(ScriptText::namesTracer)
               .isPresent();
-      default -> false;
+      default ->
+          HelperPrograms.BUILD_DRIVER.matcher(process.getExecutablePath()).matches()
+              && new HelperPrograms(process, processes)
+                  .namesTracer(
+                      new ScriptText(String.join(" ", process.readArguments())), traceeProgram);
     };
   }
 

@@ -152,7 +152,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
             exitListener);
     boolean hasChannels = isSender || specification.getSenderNamesCount() > 0;
     sandbox.setDelayPolicy(
-        new DelayPolicy(findRecorder().isPresent(), /* countsShortStops= */ !hasChannels));
+        new DelayPolicy(
+            findRecorder().isPresent(),
+            /* countsShortStops= */ !hasChannels,
+            /* countsSuspicions= */ !hasChannels
+                || !specification.getFollowsRepeatedDisturbances()));
     log.setFlusher(sandbox::flushLog);
     endpoint.markLaunched(sandbox::listProcesses);
     endpoint.setLogFailureListener(

@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 enum SystemCall {
   CAPSET(126, 91),
   CHDIR(80, 49),
+  CLOCK_GETTIME(228, 113),
   CLOSE(3, 57),
   CLOSE_RANGE(436, 436),
   DUP3(292, 24),

@@ -52,7 +52,11 @@ record ProcessSnapshot(Map<Integer, Entry> entries, boolean hasScriptWithTracer)
                 mayCallPtrace && !exited));
       }
     }
-    return new ProcessSnapshot(entries, traits.hasScriptWithTracer(pids, traceePid));
+    // An ended tracee has no executable, so a script's command for it would look like a tracer.
+    boolean hasScriptWithTracer =
+        traits.hasScriptWithTracer(pids, traceePid)
+            && !ThreadStatus.readStatus(table, traceePid, traceePid).hasExited();
+    return new ProcessSnapshot(entries, hasScriptWithTracer);
   }
 
   boolean hasEvidenceOfTracer() {

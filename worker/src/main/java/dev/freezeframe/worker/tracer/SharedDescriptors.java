@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.tracer;
 
 import dev.freezeframe.worker.linux.BlockingCall;
+import dev.freezeframe.worker.linux.ProcessCpuClock;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SocketProperties;
 import java.io.IOException;
@@ -86,11 +87,23 @@ final class SharedDescriptors {
     return BlockingCall.findCall(callNumber).filter(STREAM_CALLS::contains).isPresent();
   }
 
-  /** The page faults of a thread that has ended remain in the count of its process. */
+  /** The CPU time and the page faults of a thread that has ended remain in its process's totals. */
   private boolean hasHadOtherThread(TaskThread thread) {
     return thread.readStatus(table).getNumber("Threads") > 1
+        || hasCpuTimeOfOtherThread(thread)
         || !readFaultCount(thread.pid(), "stat")
             .equals(readFaultCount(thread.pid(), "task/" + thread.threadId() + "/stat"));
+  }
+
+  /**
+   * The thread's time is read last, so that its own progress makes no difference. A kernel without
+   * scheduler statistics shows none, or 0.
+   */
+  private boolean hasCpuTimeOfOtherThread(TaskThread thread) {
+    long processNanos = ProcessCpuClock.readNanos(thread.pid()).orElse(0);
+    String threadNanos =
+        table.readText(thread.pid(), "task/" + thread.threadId() + "/schedstat").split(" ", -1)[0];
+    return threadNanos.matches("[1-9]\\d*") && processNanos > Long.parseLong(threadNanos);
   }
 
   /** Returns an empty string if the process is gone. */

@@ -71,6 +71,36 @@ final class AdvancedTimersTest {
     assertThat(timers.findExpiredTimer()).isEmpty();
   }
 
+  @Test
+  void stopsWithinOnePollingSleepAddUp() {
+    for (int index = 3; index > 0; index--) {
+      long startNanos = System.nanoTime() - Duration.ofMinutes(index).toNanos();
+      addPollingStop(index, startNanos, 0, 700);
+      addPollingStop(index, startNanos, 750, 700);
+    }
+
+    assertThat(timers.findExpiredTimer()).contains("sleep");
+  }
+
+  @Test
+  void secondStopWithinAPollingSleepCountsOnlyItsRemainder() {
+    long startNanos = System.nanoTime() - Duration.ofMinutes(2).toNanos();
+
+    addPollingStop(1, startNanos, 0, 700);
+    addPollingStop(1, startNanos, 750, 60_000);
+
+    assertThat(timers.findExpiredTimer()).isEmpty();
+  }
+
+  /** Adds a stop that begins {@code offsetMs} into a sleep of 1 s. */
+  private void addPollingStop(int ownerId, long startNanos, int offsetMs, int stopMs) {
+    long stopNanos = startNanos + Duration.ofMillis(offsetMs).toNanos();
+    var timeout = Timeout.startingAt(stopNanos, Duration.ofMillis(1000 - offsetMs));
+    timers.addStoppedTime(
+        List.of(new Timer(ownerId, "sleep", timeout, TimerKind.SLEEP)),
+        createSample(stopNanos, stopMs, true));
+  }
+
   private static Sample createSample(long stopNanos, int stopMs, boolean addsUpSleeps) {
     return new Sample(stopNanos, Duration.ofMillis(stopMs), Duration.ZERO, 0, addsUpSleeps);
   }

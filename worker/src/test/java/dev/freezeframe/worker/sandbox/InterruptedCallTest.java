@@ -180,7 +180,8 @@ class InterruptedCallTest {
       strings = {
         "strace -V >/dev/null; exec cat >/dev/null",
         "exec python3 -c 'import ctypes, sys; sys.stdin.buffer.read()'",
-        "make -v >/dev/null; exec cat >/dev/null",
+        "printf 'all:\\n\\t@st%s -V\\n' race >Makefile; make >/dev/null; exec cat >/dev/null",
+        "printf 'st%s -V' race >run; printf 'all:\\n\\t@sh run' >rules; make -f rules; cat >/dev/null",
         "perl -e 1; exec cat >/dev/null",
         // The writer is still blocked when the command ends.
         "strace -V; exec 3<&0; sleep 600 <&3 >/dev/null 2>&1 & kill -KILL $$"
@@ -193,6 +194,32 @@ class InterruptedCallTest {
     task.waitForExit();
     assertThat(task.sandbox().findDisturbance().orElseThrow().message())
         .endsWith("so that no debugger of the task could attach");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"printf 'all:\\n\\t@touch file' >Makefile; make", "timeout 600 touch file"})
+  void completionBesideStandardToolsDoesNotDisturb(String readerCommand) throws Exception {
+    TestTask task =
+        launchWriter(
+            "python3 -c 'import os; os.write(1, bytes(10**6))'",
+            readerCommand + "; cat >/dev/null; wait");
+
+    stopAndContinueReader(task);
+
+    assertThat(task.waitForOutput()).isEmpty();
+    assertThat(task.sandbox().findDisturbance().filter(Disturbance::affectsSuccess)).isEmpty();
+  }
+
+  @Test
+  void killedWriterDoesNotCountAsAPossibleTracer() throws Exception {
+    TestTask task =
+        launchWriter("perl -e 'syswrite(STDOUT, q(x) x 1e6)'", "kill -KILL $(cat pid); wait");
+
+    stopAndContinueReader(task);
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().filter(Disturbance::affectsSuccess)).isEmpty();
   }
 
   @Test
@@ -345,6 +372,23 @@ class InterruptedCallTest {
             threading.Thread(target=replace_descriptor).start()
             os.read(first, 1)'
             """);
+    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
+    waitForHeartbeatOrExit(task, 1);
+    waitUntil(() -> ProcessTable.listThreadIds(task.listPids().getFirst()).size() == 1);
+
+    stopAndContinueReader(task);
+
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .contains("on a descriptor that its other threads can replace");
+  }
+
+  @Test
+  void callWhoseDescriptorAThreadWithoutPageFaultsHasReplacedDisturbs(@TempDir Path directory)
+      throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            "exec " + TestPrograms.compileProgram(directory, "replace_descriptor_and_exit"));
     task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
     waitForHeartbeatOrExit(task, 1);
     waitUntil(() -> ProcessTable.listThreadIds(task.listPids().getFirst()).size() == 1);
