@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.api.inspection.TaskInspection;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,6 +17,22 @@ class JsonTest {
   @ValueSource(strings = {"1234567890123456789.01", "100.0", "0.10", "1E+400"})
   void publishedNumberKeepsItsDigits(String number) throws IOException {
     assertThat(Json.toText(Json.read(number.getBytes(UTF_8), JsonNode.class))).isEqualTo(number);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-0.0",
+        "-0",
+        "1e99999999999",
+        "0.10",
+        "[-0.0,{\"a\":1e-99999999999},null,\"b\",7]"
+      })
+  void inspectionKeepsTheValueOfAVariable(String value) throws IOException {
+    byte[] reply = ("{\"variables\":{\"x\":" + value + ",\"y\":null}}").getBytes(UTF_8);
+
+    assertThat(Json.read(reply, TaskInspection.class).variables())
+        .hasToString("{x=" + value + ", y=null}");
   }
 
   @Test

@@ -51,7 +51,7 @@ export function describeError(error) {
 }
 
 /**
- * Keeps the digits of an integer that a `number` would round, such as a task's 64-bit checksum.
+ * Keeps the digits of a number that would be shown as another: a task's 64-bit checksum, `-0.0` or `1e-999`.
  * @param {string} text
  */
 function parseJson(text) {
@@ -59,8 +59,12 @@ function parseJson(text) {
   const json = /** @type {any} */ (JSON);
   /** @type {(key: string, value: unknown, context: {source: string}) => unknown} */
   const keepDigits = (_, value, context) =>
-    typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER
+    typeof value === "number" &&
+    (Math.abs(value) > Number.MAX_SAFE_INTEGER ||
+      (value === 0 && /^-|^[0.]*[1-9]/.test(context.source)))
       ? json.rawJSON(context.source)
       : value;
-  return json.rawJSON && /\d{16}/.test(text) ? json.parse(text, keepDigits) : json.parse(text);
+  return json.rawJSON && /\d{16}|[:,[]\s*(-0|-?[\d.]+[eE])/.test(text)
+    ? json.parse(text, keepDigits)
+    : json.parse(text);
 }

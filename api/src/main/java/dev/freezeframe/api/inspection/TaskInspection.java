@@ -1,6 +1,7 @@
 package dev.freezeframe.api.inspection;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.freezeframe.api.task.TaskStatus;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ public record TaskInspection(
     List<Handle> inputs,
     List<Handle> outputs,
     List<ProcessInfo> processes,
-    Map<String, JsonNode> variables,
+    @JsonDeserialize(contentUsing = VariableDeserializer.class) Map<String, JsonNode> variables,
     List<String> waitingCalls,
     Map<String, Long> sent,
     Map<String, Long> received) {
