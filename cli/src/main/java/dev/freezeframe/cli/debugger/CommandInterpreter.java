@@ -1,6 +1,5 @@
 package dev.freezeframe.cli.debugger;
 
-import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.task.TaskInfo;
 import dev.freezeframe.api.task.TaskList;
 import dev.freezeframe.api.task.TaskQuery;
@@ -54,8 +53,9 @@ final class CommandInterpreter implements DebuggerConsole.InputHandler {
       String line = console.readCommand(PROMPT, this).orElse("quit").strip();
       if (!line.isEmpty() && !line.startsWith("#")) {
         // Only a virtual thread can be interrupted while it reads from a socket.
-        Thread thread = Thread.startVirtualThread(() -> executeLine(line));
+        Thread thread = Thread.ofVirtual().unstarted(() -> executeLine(line));
         commandThread = Optional.of(thread);
+        thread.start();
         thread.join();
       }
     }
@@ -73,13 +73,15 @@ final class CommandInterpreter implements DebuggerConsole.InputHandler {
 
   @Override
   public void handleInterrupt() {
-    RunState state = debugger.getSession().getLatestStatus().state();
-    if (state == RunState.RUNNING || state == RunState.STEPPING) {
+    // A resume holds this monitor, so it has either ended or will find its thread interrupted.
+    synchronized (debugger.getSession()) {
+      if (!debugger.getSession().isRunning()) {
+        commandThread.ifPresent(Thread::interrupt);
+        return;
+      }
       debugger.getSession().markReportedAsSeen();
-      executeLine("pause");
-    } else {
-      commandThread.ifPresent(Thread::interrupt);
     }
+    executeLine("pause");
   }
 
   private void executeLine(String line) {

@@ -55,7 +55,7 @@ final class ExecutionCommands {
     if (!inBackground && !arguments.text().isEmpty()) {
       throw arguments.createUsageError();
     }
-    session.resumeRun();
+    resumeUnlessInterrupted(session::resumeRun);
     waitForState(state -> inBackground || isStopped(state));
   }
 
@@ -66,7 +66,7 @@ final class ExecutionCommands {
 
   private void stepTask(PromptArguments arguments) throws InterruptedException {
     String task = debugger.resolveTask(arguments.findOnlyWord());
-    session.stepTask(task);
+    resumeUnlessInterrupted(() -> session.stepTask(task));
     waitForState(ExecutionCommands::isStopped);
     TaskInspector inspector = new TaskInspector(debugger.getClient(), debugger.getRun());
     debugger.printLines(InspectionText.formatStop(inspector.inspectTask(task)));
@@ -86,6 +86,16 @@ final class ExecutionCommands {
   private void cancelRun() throws InterruptedException {
     debugger.getClient().cancelRun(debugger.getRun());
     session.waitForState(RunState::isFinished);
+  }
+
+  /** An interrupted thread could still send the request, and then abandon it. */
+  private void resumeUnlessInterrupted(Runnable request) throws InterruptedException {
+    synchronized (session) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      request.run();
+    }
   }
 
   private void waitForState(Predicate<RunState> condition) throws InterruptedException {

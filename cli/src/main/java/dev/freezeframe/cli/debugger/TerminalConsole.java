@@ -1,6 +1,7 @@
 package dev.freezeframe.cli.debugger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.freezeframe.cli.output.StandardStream;
 import dev.freezeframe.client.text.TerminalText;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jline.reader.Candidate;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
@@ -22,6 +25,10 @@ import org.jline.terminal.impl.DumbTerminal;
 final class TerminalConsole implements DebuggerConsole {
   private final Terminal terminal;
   private final LineReader reader;
+
+  /** The remaining lines of a paste, which Ctrl-C discards. */
+  private final Queue<String> pendingLines = new ConcurrentLinkedQueue<>();
+
   private Optional<InputHandler> currentHandler = Optional.empty();
 
   TerminalConsole() throws IOException {
@@ -44,12 +51,19 @@ final class TerminalConsole implements DebuggerConsole {
     terminal.handle(
         Terminal.Signal.INT,
         _ -> {
+          pendingLines.clear();
           // Ends the line on which the terminal has echoed ^C.
           printLines(List.of(""));
           handler.handleInterrupt();
         });
+    String pendingLine = pendingLines.poll();
+    if (pendingLine != null) {
+      printLines(List.of(prompt + pendingLine));
+      return Optional.of(pendingLine);
+    }
     try {
-      return Optional.of(reader.readLine(prompt));
+      pendingLines.addAll(reader.readLine(prompt).strip().lines().toList());
+      return Optional.of(requireNonNullElse(pendingLines.poll(), ""));
     } catch (UserInterruptException e) {
       // With text on the line, Ctrl-C only discards that text.
       if (e.getPartialLine().isEmpty()) {

@@ -52,6 +52,10 @@ public final class DebugSession implements AutoCloseable {
   private long reportedEpoch;
   private long seenEpoch;
   private int seenHitCount;
+
+  /** The epoch of this session's latest resume or step. */
+  private long resumedEpoch;
+
   private boolean isRestartInFlight;
 
   /** An event that has overtaken the reply to a restart, and is probably that restart. */
@@ -90,6 +94,13 @@ public final class DebugSession implements AutoCloseable {
     return latestStatus;
   }
 
+  /** Includes a resume or step of this session whose status event has not arrived yet. */
+  public synchronized boolean isRunning() {
+    return latestStatus.state() == RunState.RUNNING
+        || latestStatus.state() == RunState.STEPPING
+        || latestStatus.epoch() < resumedEpoch;
+  }
+
   public synchronized void markReportedAsSeen() {
     reportedStatus.ifPresent(this::markSeen);
     seenEpoch = Math.max(seenEpoch, reportedEpoch);
@@ -123,11 +134,11 @@ public final class DebugSession implements AutoCloseable {
   }
 
   public synchronized void resumeRun() {
-    recordReply(client.resumeRun(run, createRequest().setShownHitCount(seenHitCount).build()));
+    recordResume(client.resumeRun(run, createRequest().setShownHitCount(seenHitCount).build()));
   }
 
   public synchronized void stepTask(String task) {
-    recordReply(
+    recordResume(
         client.stepTask(run, createRequest().setShownHitCount(seenHitCount).setTask(task).build()));
   }
 
@@ -187,6 +198,11 @@ public final class DebugSession implements AutoCloseable {
   /** The effect of a command arrives as an event, so the reply need not wait for it. */
   private CommandRequest.Builder createRequest() {
     return CommandRequest.newBuilder().setExpectedEpoch(seenEpoch).setTimeout(Duration.ZERO);
+  }
+
+  private void recordResume(RunStatus reply) {
+    recordReply(reply);
+    resumedEpoch = requireNonNull(reply.commandEpoch());
   }
 
   private void recordReply(RunStatus reply) {

@@ -3,7 +3,9 @@ package dev.freezeframe.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
@@ -148,6 +150,54 @@ class PromptAnswersIT {
       // The restart's reply comes after 10 s. A pause that had waited for it would follow it.
       assertThat(Files.readString(prompt.transcript))
           .doesNotContainPattern("(?s)Restart .*frozen, epoch 3");
+    }
+  }
+
+  @Test
+  void interruptBeforeTheReplyToContinuePausesTheRun() throws IOException {
+    TestRun run = submitEndlessTask();
+    run.pause();
+    String coordinator = cluster.findLeader().id();
+    try (Client prompt = startOnTerminal("vt100", "debug", run.id())) {
+      prompt.waitForText("(freezeframe)");
+      // Leaves an open connection, on which the next request reaches the suspended coordinator.
+      prompt.typeText("break link --at after\n");
+      prompt.waitForText("Breakpoint 1");
+      cluster.suspendNode(coordinator);
+      long queuedBytes = countQueuedBytes();
+      prompt.typeText("continue\n");
+      Polling.waitUntil("the request is sent", () -> countQueuedBytes() > queuedBytes);
+      prompt.typeText("\003");
+      prompt.waitForText("^C");
+      cluster.resumeNode(coordinator);
+
+      prompt.waitForText("frozen, epoch 4");
+    }
+  }
+
+  /** Returns the bytes that the suspended coordinator has not read on its HTTPS port. */
+  private long countQueuedBytes() throws IOException {
+    int port = ClientConfig.load(cluster.getClientConfigFile()).endpoints().getFirst().getPort();
+    return CommandRunner.forProgram("ss", "-Htn", "state", "established")
+        .run("sport = :" + port)
+        .expectSuccess()
+        .stdout()
+        .lines()
+        .mapToLong(line -> Long.parseLong(line.substring(0, line.indexOf(' '))))
+        .sum();
+  }
+
+  @Test
+  void eachLineOfAPasteIsACommand() throws IOException {
+    TestRun run = submitEndlessTask();
+    try (Client prompt = startOnTerminal("xterm", "debug", run.id())) {
+      prompt.waitForText("(freezeframe)");
+
+      prompt.typeText("\033[200~pause first\rbreak link --at after\r\033[201~\r");
+
+      Polling.waitUntil(
+          "the breakpoint is set", () -> !run.getStatus().path("breakpoints").isEmpty());
+      assertThat(run.getState()).contains("frozen");
     }
   }
 
