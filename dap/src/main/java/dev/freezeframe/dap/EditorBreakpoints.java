@@ -50,6 +50,9 @@ final class EditorBreakpoints {
   private final boolean enabled;
   private final Map<Kind, Map<Specification, BreakpointResult>> installedByKind = new HashMap<>();
 
+  /** The requests that may have taken effect. Repeating one returns its breakpoint's ID. */
+  private final Map<Kind, Map<Specification, BreakpointRequest>> unansweredByKind = new HashMap<>();
+
   EditorBreakpoints(FreezeframeClient client, String run, WorkflowSource source, boolean enabled) {
     this.client = client;
     this.run = run;
@@ -147,8 +150,11 @@ final class EditorBreakpoints {
     }
     BreakpointResult result;
     try {
+      repeatUnansweredRequest(kind, specification);
       forgetIfDeleted(kind, specification);
-      result = getInstalled(kind).computeIfAbsent(specification, this::sendBreakpoint);
+      result =
+          getInstalled(kind)
+              .computeIfAbsent(specification, _ -> sendBreakpoint(kind, specification));
     } catch (ClientException e) {
       return createUnverified(e.getMessage());
     }
@@ -169,14 +175,46 @@ final class EditorBreakpoints {
     }
   }
 
-  private BreakpointResult sendBreakpoint(Specification specification) {
+  private BreakpointResult sendBreakpoint(Kind kind, Specification specification) {
     String condition = isBlank(specification.condition()) ? null : specification.condition();
-    return client.setBreakpoint(
-        run,
-        BreakpointRequest.of(specification.glob(), specification.location(), condition, false));
+    BreakpointRequest request =
+        BreakpointRequest.of(specification.glob(), specification.location(), condition, false);
+    try {
+      return client.setBreakpoint(run, request);
+    } catch (ClientException e) {
+      if (e.getKind() == ClientException.Kind.OUTCOME_UNKNOWN) {
+        getUnanswered(kind).put(specification, request);
+      }
+      throw e;
+    }
+  }
+
+  private void repeatUnansweredRequest(Kind kind, Specification specification) {
+    BreakpointRequest request = getUnanswered(kind).get(specification);
+    if (request == null) {
+      return;
+    }
+    try {
+      getInstalled(kind).put(specification, client.setBreakpoint(run, request));
+    } catch (ClientException e) {
+      // A refusal means that the request is invalid, or that the run has ended.
+      if (e.getKind() != ClientException.Kind.REFUSED) {
+        throw e;
+      }
+    }
+    getUnanswered(kind).remove(specification);
+  }
+
+  private Map<Specification, BreakpointRequest> getUnanswered(Kind kind) {
+    return unansweredByKind.computeIfAbsent(kind, _ -> new HashMap<>());
   }
 
   private void deleteOthers(Kind kind, Set<Specification> retained) {
+    for (Specification specification : List.copyOf(getUnanswered(kind).keySet())) {
+      if (!retained.contains(specification)) {
+        repeatUnansweredRequest(kind, specification);
+      }
+    }
     getInstalled(kind)
         .forEach(
             (specification, result) -> {

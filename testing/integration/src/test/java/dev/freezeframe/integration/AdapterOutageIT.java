@@ -58,6 +58,33 @@ class AdapterOutageIT {
     waitUntil("the run is resumed", () -> run.getState().equals("running"));
   }
 
+  @Test
+  void breakpointWhoseReplyWasLostIsDeleted() throws IOException {
+    outputFile = cluster.createDirectory("adapter").resolve("output");
+    adapter =
+        cluster.getCli().createProcessBuilder("dap").redirectOutput(outputFile.toFile()).start();
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("link", "true");
+    TestRun run = workflow.submit("--paused");
+    String coordinator = cluster.findLeader().id();
+    sendRequest("initialize", "{\"adapterID\": \"freezeframe\"}");
+    sendRequest("attach", "{\"run\": \"" + run.id() + "\"}");
+    waitForOutput("\"initialized\"");
+    // Leaves an open connection, on which the next request reaches the suspended coordinator.
+    sendRequest("setExceptionBreakpoints", "{\"filters\": [\"timeout\"]}");
+    waitForOutput("\"verified\":true");
+    cluster.suspendNode(coordinator);
+    sendRequest("setFunctionBreakpoints", "{\"breakpoints\": [{\"name\": \"link\"}]}");
+    waitForOutput("\"verified\":false");
+    cluster.resumeNode(coordinator);
+    waitUntil(
+        "the request has taken effect", () -> run.getStatus().path("breakpoints").size() == 2);
+
+    sendRequest("setFunctionBreakpoints", "{\"breakpoints\": []}");
+
+    waitUntil("the breakpoint is deleted", () -> run.getStatus().path("breakpoints").size() == 1);
+  }
+
   private void sendRequest(String command, String arguments) throws IOException {
     String body =
         "{\"seq\": %d, \"type\": \"request\", \"command\": \"%s\", \"arguments\": %s}"
