@@ -354,9 +354,13 @@ final class UploadService implements SourceUploads {
 
   private static UploadTicket parseTicket(String uploadId) {
     try {
-      return UploadTicket.parseFrom(Base64.getUrlDecoder().decode(uploadId));
+      UploadTicket ticket = UploadTicket.parseFrom(Base64.getUrlDecoder().decode(uploadId));
+      if (ticket.getManifest().getSha256().size() == Digests.createHash().getDigestLength()) {
+        return ticket;
+      }
     } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, "\"" + uploadId + "\" is not an upload ID");
+      // Refused below.
     }
+    throw new ApiException(ErrorCode.INVALID_REQUEST, "\"" + uploadId + "\" is not an upload ID");
   }
 }
