@@ -10,8 +10,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 ## Could hang or refuse
 
-- A replica whose disk blocks `write` seems to answer no status query. One that installs a snapshot of a joint configuration may never
-  announce the new members. A replacement that is prepared from a stopped replica whose peers were all replaced may never become ready.
 - The first start after an upgrade from a release without a reserve file may fail on a full disk.
 - Memory has no complete budget for inbound channels on a worker.
 - A signal from outside an observed task, or the exit signal of a raw `clone`, may fail one of its calls with `EINTR` unnoticed.

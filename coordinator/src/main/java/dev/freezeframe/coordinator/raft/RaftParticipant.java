@@ -25,8 +25,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class RaftParticipant {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftParticipant.class);
   private static final String GROUP_ID = "freezeframe";
+  private static final long LEADER_QUERY_TIMEOUT_MS = 1000;
   private static final int FAILOVER_QUERY_COUNT = 10;
   private static final long FAILOVER_QUERY_TIMEOUT_MS = 100;
   private static final Duration FAILOVER_QUERY_INTERVAL = Duration.ofMillis(10);
@@ -50,6 +56,9 @@ final class RaftParticipant {
           Thread.ofPlatform().name("raft-response").daemon().factory());
 
   private volatile boolean started;
+
+  /** The latest query for the leader that has timed out. */
+  private volatile Future<?> blockedQuery = CompletableFuture.completedFuture(true);
 
   RaftParticipant(ReplicaContext context, PeerStatusQuorum statusQuorum) {
     this.context = context;
@@ -121,9 +130,33 @@ final class RaftParticipant {
 
   /** Returns the leader. This replica counts only once its leadership has started. */
   Optional<CoordinatorEndpoint> getLeader() {
-    return Optional.ofNullable(node.getLeaderId())
+    return findLeaderId()
         .filter(leader -> !leader.equals(node.getServerId()) || leadership.isActive())
         .map(leader -> PeerIds.decodeEndpoint(leader.toString()));
+  }
+
+  /**
+   * SOFAJRaft holds its lock while it stores a new term or vote. A replica whose disk blocks that
+   * write follows no leader.
+   */
+  private Optional<PeerId> findLeaderId() {
+    if (node.isLeader(/* blocking= */ false)) {
+      return Optional.of(node.getServerId());
+    }
+    if (!blockedQuery.isDone()) {
+      return Optional.empty();
+    }
+    Future<Optional<PeerId>> query =
+        CompletableFuture.supplyAsync(
+            () -> Optional.ofNullable(node.getLeaderId()), Thread::startVirtualThread);
+    try {
+      return query.get(LEADER_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException | ExecutionException _) {
+      blockedQuery = query;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return Optional.empty();
   }
 
   /** Adds a leader's unsynced entries, for which it may already have counted acknowledgements. */

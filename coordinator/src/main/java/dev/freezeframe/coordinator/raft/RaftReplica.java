@@ -245,7 +245,10 @@ public final class RaftReplica implements Closeable {
 
   private void handleRequest(Message request, RpcRequestClosure responder) throws IOException {
     Optional<RaftParticipant> current = participant.filter(RaftParticipant::isStarted);
-    if (request instanceof ReplicaStatusRequest) {
+    if (request instanceof ReplicaStatusRequest query) {
+      if (!query.getLeaderPeerId().isEmpty()) {
+        guard.recordSender(query.getLeaderPeerId());
+      }
       ReplicaStatus stored =
           context.storage().readStatus().toBuilder()
               .setParticipating(current.isPresent())
@@ -318,12 +321,16 @@ public final class RaftReplica implements Closeable {
   /** Returns the endpoint under which {@code replica} participates, or nothing after a timeout. */
   private Optional<CoordinatorEndpoint> pollOwnEndpoint(CoordinatorEndpoint replica)
       throws InterruptedException {
+    ReplicaStatusRequest request =
+        ReplicaStatusRequest.newBuilder()
+            .setLeaderPeerId(participant.map(RaftParticipant::getPeerId).orElse(""))
+            .build();
     long startNanos = System.nanoTime();
     do {
       ReplicaStatus status =
           context
               .client()
-              .queryStatuses(List.of(replica), REPLACEMENT_CONNECT_TIMEOUT.toMillis())
+              .queryStatuses(List.of(replica), request, REPLACEMENT_CONNECT_TIMEOUT.toMillis())
               .get(replica.id());
       if (status != null && status.getParticipating()) {
         return Optional.of(PeerIds.decodeEndpoint(status.getPeerId()));

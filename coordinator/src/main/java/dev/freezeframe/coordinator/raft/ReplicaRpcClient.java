@@ -45,12 +45,15 @@ final class ReplicaRpcClient implements AutoCloseable {
   /** Asks the others among {@code replicas} in parallel, and returns the answers by node ID. */
   Map<String, ReplicaStatus> queryStatuses(
       Collection<CoordinatorEndpoint> replicas, long timeoutMs) {
+    return queryStatuses(replicas, ReplicaStatusRequest.getDefaultInstance(), timeoutMs);
+  }
+
+  Map<String, ReplicaStatus> queryStatuses(
+      Collection<CoordinatorEndpoint> replicas, ReplicaStatusRequest request, long timeoutMs) {
     Map<String, CompletableFuture<Message>> calls = new HashMap<>();
     for (CoordinatorEndpoint replica : replicas) {
       if (!replica.id().equals(options.id()) && !calls.containsKey(replica.id())) {
-        calls.put(
-            replica.id(),
-            sendRequest(replica, ReplicaStatusRequest.getDefaultInstance(), timeoutMs));
+        calls.put(replica.id(), sendRequest(replica, request, timeoutMs));
       }
     }
     Map<String, ReplicaStatus> answers = new HashMap<>();

@@ -24,7 +24,8 @@ import java.util.stream.Stream;
 
 /**
  * The Raft log as a directory of {@link LogSegment} files, each named after its first index. One
- * thread writes, and readers do not wait for the sync of an append.
+ * thread writes. Readers of entries do not wait for the sync of an append, and readers of the last
+ * position and the configurations do not wait for the disk at all.
  */
 final class SegmentedLog implements Closeable {
   private static final Pattern SEGMENT_NAME = Pattern.compile("(\\d{20})\\.log");
@@ -35,6 +36,8 @@ final class SegmentedLog implements Closeable {
   private final NavigableMap<Long, LogSegment> segments = new TreeMap<>();
   private final NavigableMap<Long, LogEntry> configurations = new TreeMap<>();
   private volatile long lastDurableIndex;
+  private volatile LogPosition lastPosition = LogPosition.EMPTY;
+  private volatile List<LogEntry> configurationEntries = List.of();
 
   SegmentedLog(Path directory, int segmentBytes) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -55,6 +58,7 @@ final class SegmentedLog implements Closeable {
     if (segments.isEmpty()) {
       openSegment(1);
     }
+    publishStatus();
   }
 
   synchronized long getFirstIndex() {
@@ -66,14 +70,12 @@ final class SegmentedLog implements Closeable {
     return lastDurableIndex;
   }
 
-  synchronized LogPosition getLastPosition() throws IOException {
-    return readEntry(lastDurableIndex)
-        .map(entry -> new LogPosition(entry.getId().getTerm(), entry.getId().getIndex()))
-        .orElse(LogPosition.EMPTY);
+  LogPosition getLastPosition() {
+    return lastPosition;
   }
 
-  synchronized List<LogEntry> getConfigurationEntries() {
-    return List.copyOf(configurations.values());
+  List<LogEntry> getConfigurationEntries() {
+    return configurationEntries;
   }
 
   synchronized Optional<LogEntry> readEntry(long index) throws IOException {
@@ -92,6 +94,7 @@ final class SegmentedLog implements Closeable {
     }
     writeEntries(entries).syncFile();
     lastDurableIndex = entries.getLast().getId().getIndex();
+    lastPosition = new LogPosition(entries.getLast().getId().getTerm(), lastDurableIndex);
   }
 
   /** Deletes the segments that hold only entries before {@code firstIndexKept}. */
@@ -104,6 +107,7 @@ final class SegmentedLog implements Closeable {
       deleteSegment(segments.firstKey());
     }
     configurations.headMap(getFirstIndex()).clear();
+    publishStatus();
   }
 
   synchronized void truncateSuffix(long lastIndexKept) throws IOException {
@@ -113,6 +117,7 @@ final class SegmentedLog implements Closeable {
     getLastSegment().truncateFrom(lastIndexKept + 1);
     configurations.tailMap(lastIndexKept + 1).clear();
     lastDurableIndex = lastIndexKept;
+    publishStatus();
   }
 
   /** Deletes every entry, newest first so that a crash leaves a prefix. */
@@ -122,6 +127,7 @@ final class SegmentedLog implements Closeable {
     }
     configurations.clear();
     openSegment(nextIndex);
+    publishStatus();
   }
 
   @Override
@@ -137,7 +143,16 @@ final class SegmentedLog implements Closeable {
     }
     getLastSegment().appendBatch(entries.stream().map(CODEC.encoder()::encode).toList());
     entries.forEach(this::indexConfiguration);
+    configurationEntries = List.copyOf(configurations.values());
     return getLastSegment();
+  }
+
+  private void publishStatus() throws IOException {
+    configurationEntries = List.copyOf(configurations.values());
+    lastPosition =
+        readEntry(lastDurableIndex)
+            .map(entry -> new LogPosition(entry.getId().getTerm(), entry.getId().getIndex()))
+            .orElse(LogPosition.EMPTY);
   }
 
   private LogSegment getLastSegment() {

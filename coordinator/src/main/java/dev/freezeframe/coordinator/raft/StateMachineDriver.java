@@ -6,6 +6,8 @@ import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -87,8 +89,14 @@ final class StateMachineDriver extends StateMachineAdapter {
   public boolean onSnapshotLoad(SnapshotReader reader) {
     try {
       lastSnapshotBytes = SnapshotFiles.restoreSnapshot(reader, stateMachine);
-      appliedIndex = reader.load().getLastIncludedIndex();
+      SnapshotMeta metadata = reader.load();
+      appliedIndex = metadata.getLastIncludedIndex();
       bytesSinceSnapshot = 0;
+      // SOFAJRaft reports neither a joint snapshot's members nor the entry that ends that stage.
+      if (metadata.getOldPeersCount() > 0) {
+        onConfigurationCommitted(
+            new Configuration(metadata.getPeersList().stream().map(PeerId::parsePeer).toList()));
+      }
       return true;
     } catch (IOException | RuntimeException e) {
       stateMachine.onFailure(e);

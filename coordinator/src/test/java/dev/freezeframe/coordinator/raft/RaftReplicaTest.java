@@ -7,9 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.Message;
 import dev.freezeframe.coordinator.raft.ReplicaGroup.Member;
+import dev.freezeframe.transport.config.ClusterConfig;
+import dev.freezeframe.transport.config.ClusterTimeouts;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +51,74 @@ final class RaftReplicaTest {
       group.commitEntries(1);
       group.awaitConvergence();
       assertThat(group.awaitLeader().state.getEntries()).hasSize(1021);
+    }
+  }
+
+  @Test
+  void replacementThatKnowsNoRunningMemberJoins() throws Exception {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member stopped = group.getOthers(group.awaitLeader()).getFirst();
+      stopped.crash();
+      Member replacement = group.addMember();
+      replacement.start(
+          new ReplicaOptions(
+              replacement.id,
+              new ClusterConfig(
+                  "test", List.of(stopped.endpoint, replacement.endpoint), ClusterTimeouts.DEFAULT),
+              replacement.getOptions().directory()),
+          (_, _) -> true);
+
+      group.awaitLeader().replica.replaceMember(stopped.id, replacement.endpoint);
+
+      group.awaitConvergence();
+    }
+  }
+
+  @Test
+  void snapshotOfAJointConfigurationAnnouncesTheNewMembers() throws Exception {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member removed = group.getOthers(group.awaitLeader()).getFirst();
+      Member replacement = group.addMember();
+      List<Member> oldMembers = group.getOthers(replacement);
+      for (Member member : oldMembers) {
+        member.crash();
+        member.wipeDisk();
+        writeJointSnapshot(member, group.getOthers(removed), oldMembers);
+      }
+      replacement.start();
+      for (Member member : oldMembers) {
+        member.start();
+      }
+
+      waitUntil(() -> replacement.state.restoreCount.get() > 0);
+
+      waitUntil(() -> replacement.state.getMemberIds().contains(replacement.id));
+    }
+  }
+
+  /** Writes a snapshot from the joint stage of a change, and the entry that ends that stage. */
+  private static void writeJointSnapshot(
+      Member owner, List<Member> members, List<Member> oldMembers) throws IOException {
+    SnapshotMeta.Builder metadata =
+        SnapshotMeta.newBuilder().setLastIncludedIndex(100).setLastIncludedTerm(1);
+    members.forEach(
+        member -> metadata.addPeers(PeerIds.encodeEndpoint(member.endpoint).toString()));
+    oldMembers.forEach(
+        member -> metadata.addOldPeers(PeerIds.encodeEndpoint(member.endpoint).toString()));
+    try (var storage = new ReplicaStorage(owner.getOptions(), _ -> {});
+        SnapshotWriter writer = storage.getSnapshots().create()) {
+      Files.createFile(Path.of(writer.getPath(), "state"));
+      writer.addFile("state", LocalFileMeta.newBuilder().setChecksum("0").build());
+      writer.saveMeta(metadata.build());
+    }
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
+    entry.setId(new LogId(101, 1));
+    entry.setPeers(
+        members.stream().map(member -> PeerIds.encodeEndpoint(member.endpoint)).toList());
+    entry.setChecksum(entry.checksum());
+    try (var log = new SegmentedLog(owner.getOptions().directory().resolve("log"), 1 << 20)) {
+      log.resetTo(101);
+      log.appendEntries(List.of(entry));
     }
   }
 
