@@ -260,8 +260,16 @@ public final class StorageClient {
         READ_TIMEOUT);
   }
 
-  public PinInventory checkPins(WorkerAddress worker, List<String> bundleIds) throws IOException {
-    BundleIdList request = BundleIdList.newBuilder().addAllBundleIds(bundleIds).build();
+  /** The reply omits a pin that lacks an entry or a blob of its bundle in {@code bundles}. */
+  public PinInventory checkPins(WorkerAddress worker, List<Bundle> bundles) throws IOException {
+    BundleIdList request =
+        BundleIdList.newBuilder()
+            .addAllBundleIds(bundles.stream().map(Bundle::getId).toList())
+            .addAllExpectedBundles(
+                bundles.stream()
+                    .filter(bundle -> bundle.getEntriesCount() + bundle.getBlobsCount() > 0)
+                    .toList())
+            .build();
     return call(worker, StorageMethods.CHECK_PINS, request, PinInventory.parser(), READ_TIMEOUT);
   }
 

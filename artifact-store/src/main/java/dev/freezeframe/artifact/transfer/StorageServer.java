@@ -7,11 +7,13 @@ import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.BundleIdList;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.InputHandle;
+import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.ReplicationRequest;
 import dev.freezeframe.protocol.StorageStatus;
@@ -23,9 +25,11 @@ import dev.freezeframe.transport.rpc.RpcStream;
 import dev.freezeframe.transport.rpc.StreamMethod;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -79,10 +83,7 @@ public final class StorageServer {
     registerHandler(server, StorageMethods.REPLICATE, (request, _) -> replicateBundle(request));
     registerHandler(server, StorageMethods.SHARE_PINS, (request, _) -> pins.sharePins(request));
     registerHandler(server, StorageMethods.LIST_PINS, (_, _) -> pins.getInventory());
-    registerHandler(
-        server,
-        StorageMethods.CHECK_PINS,
-        (request, _) -> pins.checkPins(request.getBundleIdsList()));
+    registerHandler(server, StorageMethods.CHECK_PINS, (request, _) -> checkPins(request));
     registerHandler(
         server,
         StorageMethods.UNPIN,
@@ -139,6 +140,20 @@ public final class StorageServer {
       }
     }
     return missing.build();
+  }
+
+  private PinInventory checkPins(BundleIdList request) throws IOException {
+    Set<String> bundleIds = new HashSet<>(request.getBundleIdsList());
+    for (Bundle bundle : request.getExpectedBundlesList()) {
+      // A pin of a directory includes its descendants, so the roots decide.
+      Set<Digest> roots = new HashSet<>(bundle.getBlobsList());
+      bundle.getEntriesList().forEach(entry -> FileTrees.findBlob(entry).ifPresent(roots::add));
+      pins.listBlobs(bundle.getId()).forEach(roots::remove);
+      if (!roots.isEmpty()) {
+        bundleIds.remove(bundle.getId());
+      }
+    }
+    return pins.checkPins(List.copyOf(bundleIds));
   }
 
   private Incarnation replicateBundle(ReplicationRequest request)

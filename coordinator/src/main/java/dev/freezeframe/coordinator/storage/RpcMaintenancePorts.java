@@ -25,8 +25,8 @@ record RpcMaintenancePorts(StorageClient client) implements MaintenancePorts {
   }
 
   @Override
-  public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
-    return startCall(() -> client.checkPins(worker, bundleIds));
+  public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<Bundle> bundles) {
+    return startCall(() -> client.checkPins(worker, bundles));
   }
 
   @Override

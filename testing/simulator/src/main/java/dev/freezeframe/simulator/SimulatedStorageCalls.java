@@ -30,7 +30,7 @@ record SimulatedStorageCalls(Simulation simulation, SimulatedCoordinator caller)
   }
 
   @Override
-  public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
+  public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<Bundle> bundles) {
     return listPins(worker);
   }
 

@@ -24,8 +24,8 @@ class ForwardingMaintenancePorts implements MaintenancePorts {
   }
 
   @Override
-  public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
-    return delegate.checkPins(worker, bundleIds);
+  public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<Bundle> bundles) {
+    return delegate.checkPins(worker, bundles);
   }
 
   @Override

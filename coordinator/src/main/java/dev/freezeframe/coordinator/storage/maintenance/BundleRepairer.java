@@ -225,9 +225,37 @@ final class BundleRepairer {
         update.removed().stream().map(WorkerId::of).forEach(auditor::requestAudit);
         yield context.tryCommit(bundle.createHoldersRecord(update.added(), update.removed()));
       }
+      case RepairAction.ConfirmCopy(Incarnation holder, WorkerAddress worker) ->
+          context.limitWait(confirmCopy(bundle, holder, worker), false);
       case RepairAction.Replicate(WorkerAddress target, List<WorkerAddress> sources) ->
           context.limitWait(replicateBundle(bundle, target, sources), false);
     };
+  }
+
+  private CompletableFuture<Boolean> confirmCopy(
+      BundleReference bundle, Incarnation holder, WorkerAddress worker) {
+    return context
+        .awaitWorker(
+            worker,
+            "check bundle " + bundle.getBundleId(),
+            context.ports().checkPins(worker, List.of(bundle.saved().getBundle())))
+        .thenCompose(
+            reply -> {
+              Optional<PinAudit> audit =
+                  reply
+                      .map(PinAudit::fromInventory)
+                      .filter(found -> !found.damagedBundles().contains(bundle.getBundleId()));
+              if (audit.isEmpty()) {
+                auditor.requestAudit(WorkerId.of(worker));
+                return completedFuture(false);
+              }
+              return executeAction(
+                  bundle,
+                  audit.get().intactBundles().contains(bundle.getBundleId())
+                      ? new RepairAction.UpdateHolders(
+                          List.of(audit.get().incarnation()), List.of())
+                      : new RepairAction.UpdateHolders(List.of(), List.of(holder)));
+            });
   }
 
   private CompletableFuture<Boolean> replicateBundle(

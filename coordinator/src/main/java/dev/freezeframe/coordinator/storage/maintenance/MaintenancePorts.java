@@ -17,7 +17,7 @@ public interface MaintenancePorts {
   CompletableFuture<PinInventory> listPins(WorkerAddress worker);
 
   /** Like {@link #listPins}, but the answer need not list other bundles than {@code bundleIds}. */
-  CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds);
+  CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<Bundle> bundles);
 
   /**
    * Returns the bundle in which {@code worker} has archived the log of {@code attempt}, or an empty

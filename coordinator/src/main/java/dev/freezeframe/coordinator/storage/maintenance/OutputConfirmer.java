@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.ArrayList;
@@ -88,8 +90,7 @@ final class OutputConfirmer {
                 MAX_CONCURRENT_CALLS,
                 entry -> {
                   WorkerState holder = requireNonNull(cluster.workers().get(entry.getKey()));
-                  return askHolder(
-                          holder.getRegistration().getAddress(), entry.getValue(), unconfirmedIds)
+                  return askHolder(holder.getRegistration(), entry.getValue(), unconfirmedIds)
                       .thenApply(_ -> unconfirmedIds.isEmpty() && result.complete(true));
                 })
             .whenComplete((_, _) -> result.complete(unconfirmedIds.isEmpty())));
@@ -97,24 +98,30 @@ final class OutputConfirmer {
   }
 
   private CompletableFuture<?> askHolder(
-      WorkerAddress holder, List<BundleReference> bundles, Set<String> unconfirmedIds) {
-    List<String> bundleIds =
+      WorkerDescriptor holder, List<BundleReference> bundles, Set<String> unconfirmedIds) {
+    // Only a holder that has restarted since its receipt can have other content under the ID.
+    List<Bundle> expected =
         bundles.stream()
-            .map(BundleReference::getBundleId)
-            .filter(unconfirmedIds::contains)
+            .filter(bundle -> unconfirmedIds.contains(bundle.getBundleId()))
+            .map(
+                bundle ->
+                    bundle.saved().getHoldersList().contains(holder.getIncarnation())
+                        ? Bundle.newBuilder().setId(bundle.getBundleId()).build()
+                        : bundle.saved().getBundle())
             .toList();
-    if (bundleIds.isEmpty()) {
+    if (expected.isEmpty()) {
       return completedFuture(true);
     }
+    WorkerAddress address = holder.getAddress();
     return context
-        .awaitWorker(holder, "check pins", context.ports().checkPins(holder, bundleIds))
+        .awaitWorker(address, "check pins", context.ports().checkPins(address, expected))
         .thenAccept(
             reply -> {
               Set<String> intactIds =
                   reply.map(PinAudit::fromInventory).map(PinAudit::intactBundles).orElse(Set.of());
               unconfirmedIds.removeAll(intactIds);
-              if (!intactIds.containsAll(bundleIds)) {
-                auditor.requestAudit(WorkerId.of(holder));
+              if (!expected.stream().map(Bundle::getId).allMatch(intactIds::contains)) {
+                auditor.requestAudit(WorkerId.of(address));
               }
             });
   }

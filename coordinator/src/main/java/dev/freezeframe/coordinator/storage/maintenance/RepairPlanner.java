@@ -30,7 +30,7 @@ public final class RepairPlanner {
     INTACT,
     /** The worker has restarted, and has not been audited yet. */
     UNAUDITED,
-    /** The worker has restarted and still has the bundle. */
+    /** The worker has restarted and has a pin with the bundle's ID. */
     SURVIVED_RESTART,
     /** The worker has restarted with an empty or old disk. */
     ABSENT,
@@ -96,13 +96,16 @@ public final class RepairPlanner {
 
   /** Returns nothing if the bundle is healthy, or nothing can be done for it now. */
   Optional<RepairAction> planRepair(SavedBundle saved) {
-    List<Incarnation> survivors =
+    Optional<Incarnation> survivor =
         selectHolders(saved, CopyState.SURVIVED_RESTART).stream()
-            .map(holder -> getWorker(WorkerId.of(holder)).getRegistration().getIncarnation())
-            .toList();
+            .filter(this::isReachable)
+            .findFirst();
+    if (survivor.isPresent()) {
+      return survivor.map(holder -> new RepairAction.ConfirmCopy(holder, getAddress(holder)));
+    }
     List<Incarnation> absent = selectHolders(saved, CopyState.ABSENT);
-    if (!survivors.isEmpty() || !absent.isEmpty()) {
-      return Optional.of(new RepairAction.UpdateHolders(survivors, absent));
+    if (!absent.isEmpty()) {
+      return Optional.of(new RepairAction.UpdateHolders(List.of(), absent));
     }
     List<Incarnation> lasting = listLastingHolders(saved);
     // A drain needs two reachable copies, so it would wait forever for an unresponsive holder.

@@ -78,7 +78,9 @@ class RepairPlannerTest {
 
     audits.put(new WorkerId("a"), new PinAudit(RESTARTED, Set.of("bundle"), Set.of()));
     assertThat(createPlanner().planRepair(SAVED))
-        .contains(new RepairAction.UpdateHolders(List.of(RESTARTED), List.of()));
+        .contains(
+            new RepairAction.ConfirmCopy(
+                FIRST, workers.get(new WorkerId("a")).getRegistration().getAddress()));
   }
 
   @Test

@@ -259,10 +259,10 @@ class StorageMaintenanceTest {
     }
 
     @Override
-    public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<String> bundleIds) {
+    public CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<Bundle> bundles) {
       PinInventory.Builder inventory =
           PinInventory.newBuilder().setIncarnation(createIncarnation(worker.getWorker()));
-      bundleIds.forEach(bundleId -> inventory.addPinsBuilder().setBundleId(bundleId));
+      bundles.forEach(bundle -> inventory.addPinsBuilder().setBundleId(bundle.getId()));
       return callWorker(worker, inventory.build());
     }
 
