@@ -51,7 +51,7 @@ export function describeError(error) {
 }
 
 /**
- * Keeps the digits of a number that would be shown as another: a task's 64-bit checksum, `-0.0` or `1e-999`.
+ * Keeps the text of a number that would be shown as another, such as a 64-bit checksum or `-0.0`.
  * @param {string} text
  */
 function parseJson(text) {
