@@ -45,6 +45,13 @@ record CTestListing(
   private static final List<String> CUSTOM_FILES =
       List.of("CTestCustom.cmake", "CTestCustom.ctest");
 
+  /** What CTest writes, and what would lead it back to the build directory. */
+  private static final Pattern OWN_FILE =
+      Pattern.compile(
+          "Testing|CTestTestfile\\.cmake|CTestCustom\\.(cmake|ctest)|DartConfiguration\\.tcl|CTestConfiguration\\.ini");
+
+  private static final int MIRRORED_ANCESTOR_COUNT = 2;
+
   /** An included file may set those variables too. */
   private static final Pattern CUSTOM_COMMAND =
       Pattern.compile("(?m)^[^#\n]*(CTEST_CUSTOM_(PRE|POST)_TEST|(?i:\\binclude) *\\()");
@@ -69,8 +76,9 @@ record CTestListing(
       return listTests(graph, command, buildDirectory);
     }
     // CTest executes those commands even for a listing, and reads them in its working directory.
-    Path scratchDirectory = Files.createTempDirectory("freezeframe-ctest-");
+    Path scratchRoot = Files.createTempDirectory("freezeframe-ctest-");
     try {
+      Path scratchDirectory = mirrorDirectory(buildDirectory, scratchRoot);
       Files.writeString(
           scratchDirectory.resolve("CTestTestfile.cmake"),
           "subdirs([==[%s]==])\n".formatted(buildDirectory));
@@ -80,8 +88,32 @@ record CTestListing(
               .formatted(customFile.get()));
       return listTests(graph, command, scratchDirectory);
     } finally {
-      LocalFiles.deleteRecursively(scratchDirectory);
+      LocalFiles.deleteRecursively(scratchRoot);
     }
+  }
+
+  /**
+   * Returns a directory below {@code root} from which relative paths lead where they do from {@code
+   * buildDirectory}, except for CTest's own files.
+   */
+  private static Path mirrorDirectory(Path buildDirectory, Path root) throws IOException {
+    Path mirror =
+        Files.createDirectories(root.resolve(buildDirectory.getRoot().relativize(buildDirectory)));
+    Path original = buildDirectory;
+    Path copy = mirror;
+    for (int level = 0;
+        level <= MIRRORED_ANCESTOR_COUNT && original != null && Files.isReadable(original);
+        level++) {
+      for (Path entry : LocalFiles.listChildren(original)) {
+        Path link = copy.resolve(entry.getFileName());
+        if (!OWN_FILE.matcher(entry.getFileName().toString()).matches() && !Files.exists(link)) {
+          Files.createSymbolicLink(link, entry);
+        }
+      }
+      original = original.getParent();
+      copy = requireNonNull(copy.getParent());
+    }
+    return mirror;
   }
 
   private static CTestListing listTests(

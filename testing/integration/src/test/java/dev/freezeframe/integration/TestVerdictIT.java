@@ -147,6 +147,16 @@ class TestVerdictIT {
     assertThat(project.buildTargets("--test")).contains("ctest/check", "_ctest/check");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ignored.cmake", "../ignored.cmake"})
+  void customFileMayIncludeARelativePath(String path) throws IOException {
+    configureCmake("Ninja", "add_test(passing true)\nadd_test(failing false)");
+    project.writeFile("build/" + path, "set(CTEST_CUSTOM_TESTS_IGNORE failing)");
+    project.writeFile("build/CTestCustom.cmake", "include(" + path + ")");
+
+    assertThat(project.buildTargets("--test")).containsExactly("ctest/passing");
+  }
+
   @Test
   void outputOfAPreTestCommandIsNoPartOfTheListing() throws IOException {
     configureCmake("Ninja", "add_test(passing true)");
