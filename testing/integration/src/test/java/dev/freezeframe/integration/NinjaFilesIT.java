@@ -11,6 +11,8 @@ import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.transport.config.NodeDirectory;
 import dev.freezeframe.transport.config.NodeProperties;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -35,6 +37,37 @@ class NinjaFilesIT {
   static final TestCluster cluster = new TestCluster("--workers", 3, "--slots", 2);
 
   private final NinjaProject project = new NinjaProject(cluster);
+
+  @Test
+  void compileThatASharedServerHasTakenOverFails() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      project.writeFile("main.c", "new");
+      project.writeFile("build/main.o", "old");
+      project.writeManifest(
+          """
+          build main.o: sh ../main.c
+            c = bash -c ': </dev/tcp/127.0.0.1/%d'
+            depfile = main.o.d
+          """
+              .formatted(server.getLocalPort()));
+
+      assertThat(project.runNinja().expectExitCode(1).stdout())
+          .contains("neither an output nor its depfile");
+    }
+  }
+
+  @Test
+  void eachTaskHasItsOwnSccacheSocket() throws IOException {
+    project.writeManifest(
+        """
+        build first: sh
+          c = mkdir $$SCCACHE_SERVER_UDS && touch first
+        build second: sh first
+          c = mkdir $$SCCACHE_SERVER_UDS && touch second
+        """);
+
+    assertThat(project.buildTargets()).containsExactlyInAnyOrder("first", "second");
+  }
 
   @Test
   void undeclaredChangesReachDescendantsAndTheBuildDirectory() throws IOException {

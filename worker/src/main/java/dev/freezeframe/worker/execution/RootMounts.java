@@ -118,6 +118,10 @@ final class RootMounts {
     return files.orElseThrow().findSeparatedLink();
   }
 
+  boolean hasCompiledNothing() throws IOException {
+    return files.orElseThrow().hasCompiledNothing(outputs);
+  }
+
   ObservationScope createScope(AttemptSpecification specification) throws IOException {
     return BuildScopes.createScope(
         specification.toBuilder().addAllOutputs(implicitOutputs).build(), createView());

@@ -115,6 +115,12 @@ final class Workspace {
    */
   void checkOutputs() throws IOException {
     privateDirectory.orElseThrow().checkOutputs(privateOutputs);
+    Optional<String> reason = recorder.flatMap(AccessRecorder::findIncompletenessReason);
+    if (reason.isPresent() && roots.isPresent() && roots.get().hasCompiledNothing()) {
+      throw new InvalidTreeException(
+          "the command wrote neither an output nor its depfile, and %s; a compile server that is shared with other tasks writes outside this task's files, so build without it"
+              .formatted(reason.get()));
+    }
   }
 
   /**

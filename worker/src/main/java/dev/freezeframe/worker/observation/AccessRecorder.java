@@ -150,6 +150,16 @@ public final class AccessRecorder implements SystemCallHandler {
     }
   }
 
+  /** Returns why the accesses are incomplete, if they are. The sandbox must have exited. */
+  public Optional<String> findIncompletenessReason() {
+    recordingLock.lock();
+    try {
+      return incompletenessReason;
+    } finally {
+      recordingLock.unlock();
+    }
+  }
+
   /** Returns why the attempt is no pure compile, archive or link. The sandbox must have exited. */
   public Optional<String> findImpurity() {
     recordingLock.lock();

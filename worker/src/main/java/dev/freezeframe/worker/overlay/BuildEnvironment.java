@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.overlay;
 
+import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,6 +13,10 @@ public final class BuildEnvironment {
     // All importers of a module would write its cache, and would be ordered as conflicting writers.
     // It does not affect compileall and py_compile.
     extended.putIfAbsent("PYTHONDONTWRITEBYTECODE", "1");
+    // A shared server would read and write the files of the task that has started it.
+    extended.putIfAbsent(
+        "SCCACHE_SERVER_UDS",
+        SandboxLauncher.WORKING_DIRECTORY.resolve("sccache.socket").toString());
     return extended;
   }
 }

@@ -104,6 +104,18 @@ public final class BuildOverlay {
     return Optional.empty();
   }
 
+  /**
+   * Returns whether the edge has a depfile, and has changed neither that nor one of {@code
+   * outputs}.
+   */
+  public boolean hasCompiledNothing(List<String> outputs) throws IOException {
+    EdgePlan edge = specification.getEdge();
+    return edge.hasDepfile()
+        && upper.listChanges().stream()
+            .map(UpperLayer.Change::path)
+            .noneMatch(path -> path.equals(edge.getDepfile()) || outputs.contains(path));
+  }
+
   /** Like Ninja, keeps the response file only if the command has not {@code succeeded}. */
   public List<UpperLayer.Change> listOutputs(boolean succeeded) throws IOException {
     ScratchPaths scratchPaths = new ScratchPaths(specification.getWorkspace());
