@@ -6,4 +6,4 @@
 - **Fix:** As with `ninja`, an edit of an undeclared source does not rerun an edge that has changed its content.
 - **Test:** `NinjaLocalFilesIT#editRerunsAnEdgeUnlessThatHasChangedTheContentWithoutDeclaringIt`. It replaces a test that expected the repeated patch.
 - **Cost:** A formatter that does not declare a file no longer follows an edit of one that it has changed.
-- **Remainder:** [vendored-patch-repeated-after-undeclared-change](vendored-patch-repeated-after-undeclared-change.md).
+- **Limit:** If another file that the edge has read changes, it runs on its own result, since no edge can restore the original.

@@ -1,10 +1,9 @@
-# An unobservable patch was applied in every build
+# An unobservable patch is applied in every build (open)
 
 - **Found by** a model tester, with a CMake that calls `io_uring_setup`.
-- **How it showed:** The patch was applied once more in each build, and the build succeeded.
+- **How it shows:** The patch is applied once more in each build, and the build succeeds.
 - **Cause:** An unobservable edge runs in every build, on the file that it has left.
-- **Fix:** That of [vendored-patch-repeated-after-undeclared-change](vendored-patch-repeated-after-undeclared-change.md). Without observations, every change of an existing
-  undeclared file counts as a patch, unless the edge has created the file or is a nested build.
-- **Test:** `NinjaSourceEditsIT#unobservablePatchIsAppliedOnce`.
-- **Cost:** Each build with such an edge takes two runs, unless its patch is idempotent.
-- **Rejected, not built:** Skipping the edge as `ninja` does would reuse an unobservable result. Running the creator first does nothing for a clone that keeps an existing directory.
+- **Rejected, not built:** Skipping the edge as `ninja` does would reuse an unobservable result. Refusing the second change would refuse every nested build behind
+  `sccache`, which updates the files of its configuration in the same way. Running the creator first does nothing for a clone that keeps an existing directory.
+- **Failed attempt, and fix left to try:** Those of [vendored-patch-repeated-after-undeclared-change](vendored-patch-repeated-after-undeclared-change.md).
+- **Test:** `NinjaSourceEditsIT#unobservablePatchIsAppliedOnce`, expected to fail.

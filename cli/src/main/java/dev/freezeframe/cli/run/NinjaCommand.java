@@ -236,7 +236,6 @@ public final class NinjaCommand extends CliCommand {
         }
         boolean isIncomplete =
             hasNewEdges
-                || outcome.isDiscarded()
                 || build.hasUnconfirmedRun()
                 || (isMixed && status.state() == RunState.SUCCEEDED);
         if (status.state() == RunState.CANCELLED || !isIncomplete) {
@@ -255,16 +254,8 @@ public final class NinjaCommand extends CliCommand {
         pinnedNames.addAll(outcome.mixedNames());
         if (runCount >= MAX_RUN_COUNT) {
           throw new IOException(
-              "the build is incomplete, because %s after %d runs"
-                  .formatted(
-                      outcome.isDiscarded()
-                          ? "edges still find their own earlier patches"
-                          : "dyndep files still name further edges",
-                      MAX_RUN_COUNT));
-        }
-        if (outcome.isDiscarded()) {
-          output.printProgress("The build continues with the original files");
-          continue;
+              "the build is incomplete, because dyndep files still name further edges after %d runs"
+                  .formatted(MAX_RUN_COUNT));
         }
         if (hasNewEdges) {
           output.printProgress("A dyndep file names further edges, so the build continues");

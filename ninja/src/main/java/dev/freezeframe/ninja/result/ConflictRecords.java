@@ -1,9 +1,7 @@
 package dev.freezeframe.ninja.result;
 
-import dev.freezeframe.action.FileView;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.state.BuildHistory;
-import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.util.HashMap;
@@ -14,21 +12,6 @@ import java.util.Set;
 /** An edge is not up to date while the new version of one of its files has been left out. */
 public final class ConflictRecords {
   private ConflictRecords() {}
-
-  /** Call it before the changes of {@code edges} are reverted, which deletes their outputs. */
-  public static void invalidateRevertedEdges(
-      BuildGraph graph, BuildHistory history, FileView submitted, Set<String> edges)
-      throws IOException {
-    Map<String, BuildHistory.NewRecord> records = new HashMap<>();
-    for (String name : edges) {
-      EdgeRecord.Builder record =
-          history.findRecord(name).orElse(EdgeRecord.getDefaultInstance()).toBuilder();
-      DeclaredChanges.markFailed(record, graph, graph.findProducer(name).orElseThrow(), submitted);
-      record.setExecutionReason("the last build has reverted its patch");
-      records.put(name, new BuildHistory.NewRecord(record.build(), List.of()));
-    }
-    history.updateRecords(records, graph);
-  }
 
   /** Call it when {@code results} have been recorded and published. */
   public static void invalidateWriters(

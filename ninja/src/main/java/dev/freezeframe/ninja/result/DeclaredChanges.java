@@ -10,6 +10,7 @@ import dev.freezeframe.ninja.plan.DyndepFiles;
 import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
@@ -28,7 +29,11 @@ import java.util.Set;
  * @param history as it was before the run
  */
 record DeclaredChanges(
-    BuildGraph graph, DyndepFiles dyndepFiles, BuildHistory history, BuildView submitted) {
+    BuildGraph graph,
+    DyndepFiles dyndepFiles,
+    BuildHistory history,
+    BuildView submitted,
+    FileDigests digests) {
   /** Returns task names. Each of {@code results} must follow its dependencies. */
   Set<String> findChangedEdges(List<StagedResult> results) throws IOException {
     Set<String> names = new HashSet<>();
@@ -125,6 +130,7 @@ record DeclaredChanges(
           || (entry.isEmpty()
               ? alias.filter(phony -> phony.listPrerequisites().isEmpty()).isPresent()
               : entry.get().getModifiedTimeNs() > outputTimeNanos
+                  && !digests.hasAdvancedTime(entry.get())
                   && !recorded.contains(
                       Observations.observePath(
                           submitted, entry.get().getPath(), Observation.Kind.ENTRY)))) {

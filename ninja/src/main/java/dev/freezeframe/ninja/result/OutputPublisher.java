@@ -1,13 +1,11 @@
 package dev.freezeframe.ninja.result;
 
-import static dev.freezeframe.action.SourceReplacements.hasSameContent;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.ninja.state.FileDigests;
-import dev.freezeframe.ninja.state.PatchRecords;
 import dev.freezeframe.ninja.state.PublishedVersions;
 import dev.freezeframe.ninja.state.RestrictedOutputs;
 import dev.freezeframe.protocol.BuildWorkspace;
@@ -23,6 +21,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,11 +56,10 @@ public final class OutputPublisher {
   private final Set<String> changedOverrides = new TreeSet<>();
   private final Map<String, SourceGuard.Objection> objections = new HashMap<>();
   private final Set<String> editedPaths = new TreeSet<>();
-  private Optional<PatchGuard> patchGuard = Optional.empty();
   private boolean trustsFileDigests;
 
-  /** The tasks in whose sandboxes exec has run, or that a restart has changed. */
-  private final BitSet irregularTasks = new BitSet();
+  /** The possible nested builds in whose sandboxes exec has run, or that a restart has changed. */
+  private final List<StagedResult> irregularBuilds = new ArrayList<>();
 
   /** A task has written several files, and so may be a nested build that compares times. */
   private boolean mayHaveNestedBuild;
@@ -105,21 +103,19 @@ public final class OutputPublisher {
       throws IOException {
     Set<String> overriddenPaths =
         sourceOverrides.stream().map(this::resolvePath).collect(Collectors.toSet());
-    PatchGuard patches =
-        new PatchGuard(
-            guard,
-            new PatchRecords(stateDirectory),
-            published,
-            submitted,
-            results,
-            overriddenPaths);
-    patchGuard = Optional.of(patches);
-    LocalChanges changes;
-    if (isRunDiscarded()) {
-      changes = collectReversions(patches);
-    } else {
-      changes = collectChanges(results, overriddenPaths);
-      collectObjections(changes, guard, patches);
+    LocalChanges changes = collectChanges(results, overriddenPaths);
+    for (LocalChange change : changes.listChanges()) {
+      String path = change.entry().getPath();
+      FileEntry earlier =
+          published.listEarlierVersions(path).stream()
+              .findFirst()
+              .orElse(LocalChange.createDeletion(path));
+      guard
+          .findObjection(submitted.getVersion(path), change.entry(), earlier)
+          .ifPresent(objection -> objections.put(path, objection));
+      if (guard.keepsEdit(submitted.getVersion(path), earlier)) {
+        editedPaths.add(path);
+      }
     }
     // Only attempts that have been superseded since an earlier publication have changed these.
     for (String path : published.listRunPaths()) {
@@ -134,61 +130,6 @@ public final class OutputPublisher {
     try (var _ = new RestrictedOutputs(stateDirectory)) {
       acceptChanges(changes);
     }
-  }
-
-  /**
-   * Returns whether no result of the run is written, because an edge has run on its own earlier
-   * patch. The changes then restore what {@link #getRevertedEdges} have found.
-   */
-  public boolean isRunDiscarded() {
-    return !getRevertedEdges().isEmpty();
-  }
-
-  public Set<String> getRevertedEdges() {
-    return patchGuard.orElseThrow().getRevertedEdges();
-  }
-
-  public String describeDiscardedRun() {
-    return "edges that ninja would not have run have found their own earlier patches, so the original files were restored: "
-        + formatPaths(patchGuard.orElseThrow().getRepeatedPaths());
-  }
-
-  private LocalChanges collectReversions(PatchGuard patches) throws IOException {
-    LocalChanges changes = new LocalChanges();
-    for (LocalChange reversion : patches.listReversions()) {
-      changes.addChange(reversion);
-      String path = reversion.entry().getPath();
-      if (!hasSameContent(submitted.getVersion(path), getEarlierVersion(path))) {
-        editedPaths.add(path);
-      }
-    }
-    return changes;
-  }
-
-  private void collectObjections(LocalChanges changes, SourceGuard guard, PatchGuard patches)
-      throws IOException {
-    for (LocalChange change : changes.listChanges()) {
-      String path = change.entry().getPath();
-      FileEntry earlier = getEarlierVersion(path);
-      Optional<SourceGuard.Objection> found =
-          guard.findObjection(submitted.getVersion(path), change.entry(), earlier);
-      if (found.equals(Optional.of(SourceGuard.Objection.REPEATED_PATCH))
-          && patches.isUnpatched(path)) {
-        found = Optional.empty();
-      }
-      found
-          .or(() -> patches.findObjection(path))
-          .ifPresent(objection -> objections.put(path, objection));
-      if (guard.keepsEdit(submitted.getVersion(path), earlier)) {
-        editedPaths.add(path);
-      }
-    }
-  }
-
-  private FileEntry getEarlierVersion(String path) {
-    return published.listEarlierVersions(path).stream()
-        .findFirst()
-        .orElse(LocalChange.createDeletion(path));
   }
 
   private void acceptChanges(LocalChanges changes) throws IOException {
@@ -223,11 +164,6 @@ public final class OutputPublisher {
     List<LocalChange> writes = OutputTimes.clampTimes(stageSubmittedFiles(), editTimeNanos);
     try (RestrictedOutputs restricted = new RestrictedOutputs(stateDirectory)) {
       restricted.recordChanges(writes.stream().map(LocalChange::entry).toList());
-      patchGuard
-          .orElseThrow()
-          .saveRecords(
-              path -> acceptedChanges.findChange(path).isPresent(),
-              stateDirectory.resolve("staging", "patched"));
       saveVersions();
       writeAccessibleFiles(writes, restricted);
     }
@@ -254,19 +190,25 @@ public final class OutputPublisher {
    * Keeps a nested build from reusing what {@code exec} or a restart's override has caused. Call it
    * after the digests of the outputs have been confirmed.
    */
-  public void markIrregularFiles() throws IOException {
-    for (LocalChange change : acceptedChanges.listWrites()) {
-      String path = change.entry().getPath();
-      FileEntry original = submitted.getVersion(path);
-      // The user's files are sources, whose readers must see that they have changed.
-      if (change.entry().hasFile()
-          && change.task() >= 0
-          && irregularTasks.get(change.task())
-          && (original.getDeleted()
-              || change.getFile().startsWith(buildDirectory)
-              || hasSameContent(original, getEarlierVersion(path)))) {
-        digests.backdateOutput(change.getFile());
-      }
+  public void markIrregularFiles() {
+    Set<String> readPaths = new HashSet<>();
+    Set<String> writtenPaths = new HashSet<>();
+    for (StagedResult staged : irregularBuilds) {
+      staged.observations().orElse(List.of()).forEach(read -> readPaths.add(read.getPath()));
+      staged.result().getOutputsList().forEach(output -> writtenPaths.add(resolvePath(output)));
+    }
+    boolean hasUnknownReads =
+        irregularBuilds.stream().anyMatch(staged -> staged.observations().isEmpty());
+    if (!irregularBuilds.isEmpty()) {
+      // An output must not seem newer than it is, unless a build that needed it has just read it.
+      digests.advanceTimes(
+          path ->
+              !writtenPaths.contains(path)
+                  && (readPaths.contains(path)
+                      || (hasUnknownReads
+                          && !Path.of(path).startsWith(buildDirectory)
+                          && published.listEarlierVersions(path).isEmpty()
+                          && published.listRunVersions(path).isEmpty())));
     }
     // The descendants have seen another version, so the next build takes these for edited ones.
     execDependentPaths.forEach(
@@ -315,10 +257,6 @@ public final class OutputPublisher {
         messages,
         repatchedPaths,
         "edges that ninja would not have run have patched sources a second time, and the local versions were kept: %s. The next build first runs the edges that create them. If those keep existing files, delete these");
-    addMessage(
-        messages,
-        listConflicts(SourceGuard.Objection.PATCHED_EDIT),
-        "edges that ninja would not have run have changed files that may already contain their patches, and the local versions were kept: %s. Restore the unpatched files, or delete the declared outputs of these edges to run them on the local versions");
     if (!messages.isEmpty()) {
       throw new IOException(String.join("; ", messages));
     }
@@ -367,15 +305,16 @@ public final class OutputPublisher {
           result.getTouchedByExec()
               || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
       execDependentTasks.set(result.getTask(), dependsOnExec);
-      irregularTasks.set(result.getTask(), result.getTouchedByExec() || result.getOverridden());
-      mayHaveNestedBuild |=
+      long fileCount =
           result.getOutputsList().stream()
-                  .filter(
-                      output ->
-                          output.hasFile()
-                              && !output.getPath().equals(result.getEdge().getDepfile()))
-                  .count()
-              > 1;
+              .filter(
+                  output ->
+                      output.hasFile() && !output.getPath().equals(result.getEdge().getDepfile()))
+              .count();
+      mayHaveNestedBuild |= fileCount > 1;
+      if (fileCount > 1 && (result.getTouchedByExec() || result.getOverridden())) {
+        irregularBuilds.add(staged);
+      }
       BitSet ancestors = result.getFailed() ? findAncestors(result, resultsByTask) : new BitSet();
       for (int index = 0; index < result.getOutputsCount(); index++) {
         FileEntry output = result.getOutputs(index);

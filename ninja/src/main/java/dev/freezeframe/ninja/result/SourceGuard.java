@@ -13,6 +13,7 @@ import dev.freezeframe.ninja.plan.DyndepFiles;
 import dev.freezeframe.ninja.plan.TouchedInputs;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
@@ -47,9 +48,7 @@ public final class SourceGuard {
     /** The file is edited, and the run has a new version without the edit, or every run would. */
     DISCARDED_EDIT,
     /** An edge has changed its own earlier patch of a file, which no ancestor had replaced. */
-    REPEATED_PATCH,
-    /** An edge has patched an edit of its own patch, and its other outputs may derive from that. */
-    PATCHED_EDIT
+    REPEATED_PATCH
   }
 
   /** Linux advances the clock of modification times at least this often. */
@@ -72,7 +71,6 @@ public final class SourceGuard {
   private record WriterPaths(Set<String> created, Set<String> patched, Set<String> observed) {}
 
   private final BuildGraph graph;
-  private final DyndepFiles dyndepFiles;
   private final BuildHistory history;
   private final FileView submitted;
   private final List<StagedResult> results;
@@ -88,10 +86,10 @@ public final class SourceGuard {
       DyndepFiles dyndepFiles,
       BuildHistory history,
       FileView submitted,
+      FileDigests digests,
       List<StagedResult> results)
       throws IOException {
     this.graph = graph;
-    this.dyndepFiles = dyndepFiles;
     this.history = history;
     this.submitted = submitted;
     this.results = results;
@@ -100,7 +98,8 @@ public final class SourceGuard {
             graph,
             dyndepFiles,
             history,
-            new BuildView(submitted, new LocalFileView(new DigestCache())));
+            new BuildView(submitted, new LocalFileView(new DigestCache())),
+            digests);
     Path buildDirectory = graph.getBuildDirectory();
     boolean isInSourceBuild = SourceTreeOutputs.isInSourceBuild(buildDirectory, submitted);
     // An edge that replaces a whole directory usually extracts sources, even in the build
@@ -124,28 +123,6 @@ public final class SourceGuard {
         }
       }
     }
-  }
-
-  BuildGraph getGraph() {
-    return graph;
-  }
-
-  DyndepFiles getDyndepFiles() {
-    return dyndepFiles;
-  }
-
-  BuildHistory getHistory() {
-    return history;
-  }
-
-  /**
-   * Returns whether an output of {@code edge} is missing, or its command or an input has changed.
-   */
-  boolean wouldNinjaRun(String edge) throws IOException {
-    if (changedEdges == null) {
-      changedEdges = declaredChanges.findChangedEdges(results);
-    }
-    return changedEdges.contains(edge);
   }
 
   /**
@@ -251,11 +228,10 @@ public final class SourceGuard {
    * Another build has written such a version of an output, such as {@code make} in its directory.
    */
   private static boolean isCompiledFile(FileEntry original) {
-    return original.hasFile() && isCompiledFile(Path.of(original.getPath()));
-  }
-
-  static boolean isCompiledFile(Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
+    if (!original.hasFile()) {
+      return false;
+    }
+    try (InputStream input = Files.newInputStream(Path.of(original.getPath()))) {
       return COMPILED_FILE_PREFIXES.contains(
           new String(input.readNBytes(Integer.BYTES), ISO_8859_1));
     } catch (IOException _) {
@@ -285,8 +261,11 @@ public final class SourceGuard {
   }
 
   private boolean wouldNinjaRunAny(List<Write> writes) throws IOException {
+    if (changedEdges == null) {
+      changedEdges = declaredChanges.findChangedEdges(results);
+    }
     for (Write write : writes) {
-      if (wouldNinjaRun(write.getWriter())
+      if (changedEdges.contains(write.getWriter())
           || TouchedInputs.isTouchedAfter(
               graph,
               graph.findProducer(write.getWriter()).orElseThrow(),

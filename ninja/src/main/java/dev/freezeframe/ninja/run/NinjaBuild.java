@@ -75,8 +75,6 @@ public final class NinjaBuild {
   /** The run is that of an interrupted command, and may have read host files that differ now. */
   private boolean hasUnconfirmedRun;
 
-  private boolean hasDiscardedRun;
-
   /** See {@link MixedVersions#names}. */
   private Set<String> mixedNames = Set.of();
 
@@ -261,11 +259,6 @@ public final class NinjaBuild {
     return hasUnconfirmedRun;
   }
 
-  /** Returns whether earlier patches were reverted instead of writing the collected outputs. */
-  boolean hasDiscardedRun() {
-    return hasDiscardedRun;
-  }
-
   /**
    * Returns the programs and system files of which the collected run has used several versions. The
    * affected edges are outdated, and another run needs these as {@link BuildOptions#pinnedNames}.
@@ -298,10 +291,6 @@ public final class NinjaBuild {
     TreeView submittedFiles = earlier.createSubmittedView();
     OutputPublisher publisher = earlier.createPublisher(client, run, downloader, submittedFiles);
     if (!publisher.hasConflicts()) {
-      if (publisher.isRunDiscarded()) {
-        earlier.discardRun(run, publisher, submittedFiles);
-        return;
-      }
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
       earlier.publishResults(client, publisher, downloader, submittedFiles, () -> {});
     }
@@ -326,16 +315,6 @@ public final class NinjaBuild {
               .formatted(run, graph.getBuildDirectory()));
     }
     OutputPublisher publisher = createPublisher(client, run, downloader, submittedFiles);
-    if (publisher.isRunDiscarded()) {
-      hostDigests.awaitPrefetches();
-      discardRun(run, publisher, submittedFiles);
-      if (planner.isEmpty()) {
-        throw new IOException(
-            "the outputs of run %s were not written. Repeat the build's own command"
-                .formatted(run));
-      }
-      return status;
-    }
     publishResults(client, publisher, downloader, submittedFiles, hostDigests::awaitPrefetches);
     checkManifestCurrent(status);
     if (status.state() == RunState.SUCCEEDED) {
@@ -459,7 +438,7 @@ public final class NinjaBuild {
     publisher.selectChanges(
         results,
         downloader.getSourceOverrides(),
-        new SourceGuard(graph, readFinalDyndepFiles(results), history, view, results));
+        new SourceGuard(graph, readFinalDyndepFiles(results), history, view, digests, results));
     return publisher;
   }
 
@@ -469,27 +448,6 @@ public final class NinjaBuild {
     Map<String, Path> stagedFiles = new HashMap<>();
     results.forEach(staged -> stagedFiles.putAll(staged.findOutputFiles(paths)));
     return new DyndepFiles(graph, stagedFiles);
-  }
-
-  /** The reverted edges are outdated before their files change, in case this process is killed. */
-  private void discardRun(String run, OutputPublisher publisher, TreeView submittedFiles)
-      throws IOException {
-    ConflictRecords.invalidateRevertedEdges(
-        graph,
-        history,
-        new BuildView(submittedFiles, new LocalFileView(digests)),
-        publisher.getRevertedEdges());
-    saveState();
-    publisher.writeChanges(submission.getSubmissionTimeMs());
-    submission =
-        submission.toBuilder()
-            .clearPending()
-            .setPublicationTimeNs(FileMetadata.getCurrentTimeNanos())
-            .build();
-    saveState();
-    publisher.checkConflicts();
-    hasDiscardedRun = true;
-    printLine.accept("In run " + run + ", " + publisher.describeDiscardedRun());
   }
 
   private MixedVersions findMixedVersions(

@@ -20,11 +20,9 @@ public final class RunReviser {
   /**
    * How a run has ended, and its last plan.
    *
-   * @param isDiscarded as in {@link NinjaBuild#hasDiscardedRun}
    * @param mixedNames as in {@link NinjaBuild#getMixedNames}
    */
-  public record Outcome(
-      RunStatus status, PlannedRun plan, boolean isDiscarded, Set<String> mixedNames) {}
+  public record Outcome(RunStatus status, PlannedRun plan, Set<String> mixedNames) {}
 
   /** Abandons the downloads of the old plan. */
   private static final class OutdatedPlanException extends RuntimeException {
@@ -79,7 +77,7 @@ public final class RunReviser {
                   return last;
                 });
 
-        return new Outcome(status, plan, build.hasDiscardedRun(), build.getMixedNames());
+        return new Outcome(status, plan, build.getMixedNames());
       } catch (OutdatedPlanException _) {
         revisePlanWithRescans(client, client.getStatus(run));
       }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.action.DigestSource;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.protocol.BuildState;
@@ -16,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -34,12 +34,6 @@ import java.util.function.Predicate;
 public final class FileDigests implements DigestSource {
   /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
   private static final byte PACK_KEY_VERSION = 3;
-
-  /** One offset for all backdated files keeps their order. */
-  private static final long BACKDATING_NANOS = Duration.ofDays(50 * 365).toNanos();
-
-  /** Some tools take the time 0 for that of a missing file. */
-  private static final long MIN_BACKDATED_TIME_NANOS = Duration.ofDays(1).toNanos();
 
   private static final long BOOT_HASH = readBootHash();
 
@@ -99,7 +93,7 @@ public final class FileDigests implements DigestSource {
         previous.getFilesOrDefault(file.path().toString(), HashedFile.getDefaultInstance());
     HashedFile hashed =
         describeFile(file, digest, file.isStableSince(startTime))
-            .setIsBackdated(seen.getIsBackdated() && seen.getDigest().equals(digest))
+            .setAdvancedTimeNs(seen.getDigest().equals(digest) ? seen.getAdvancedTimeNs() : 0)
             .setMinModifiedTimeNs(selectMinModifiedTime(file, digest))
             .build();
     HashedFile first = files.putIfAbsent(file.path().toString(), hashed);
@@ -145,10 +139,20 @@ public final class FileDigests implements DigestSource {
     }
   }
 
-  /** Sets {@code is_backdated} for the version of {@code file} that the run has written. */
-  public void backdateOutput(Path file) {
-    files.computeIfPresent(
-        file.toString(), (_, hashed) -> hashed.toBuilder().setIsBackdated(true).build());
+  /** Sets {@code advanced_time_ns} to the present for the files that pass {@code isSelected}. */
+  public void advanceTimes(Predicate<String> isSelected) {
+    long timeNanos = FileMetadata.getCurrentTimeNanos();
+    files.replaceAll(
+        (path, hashed) ->
+            isSelected.test(path)
+                ? hashed.toBuilder().setAdvancedTimeNs(timeNanos).build()
+                : hashed);
+  }
+
+  /** Returns whether the time of the submitted {@code entry} is one of {@link #advanceTimes}. */
+  public boolean hasAdvancedTime(FileEntry entry) {
+    long timeNanos = getHashedFile(entry.getPath()).getAdvancedTimeNs();
+    return timeNanos != 0 && timeNanos == entry.getModifiedTimeNs();
   }
 
   /**
@@ -175,10 +179,7 @@ public final class FileDigests implements DigestSource {
   /** Returns the modification time that tasks see. The digest of {@code file} must be known. */
   public long getSubmittedTimeNanos(FileStatus file) {
     HashedFile hashed = requireNonNull(files.get(file.path().toString()));
-    if (hashed.getIsBackdated()) {
-      return Math.max(MIN_BACKDATED_TIME_NANOS, file.modifiedTimeNanos() - BACKDATING_NANOS);
-    }
-    long minTimeNanos = hashed.getMinModifiedTimeNs();
+    long minTimeNanos = Math.max(hashed.getMinModifiedTimeNs(), hashed.getAdvancedTimeNs());
     return minTimeNanos == 0
         ? file.modifiedTimeNanos()
         : Math.max(minTimeNanos, file.modifiedTimeNanos());

@@ -71,6 +71,34 @@ class NinjaNestedBuildsIT {
   }
 
   @Test
+  void fileOfAnOverriddenEdgeStaysNewerThanWhatWasBuiltBefore() throws IOException {
+    project.writeManifest(
+        """
+        build first: sh ../source
+          c = cmp -s ../source header || cp ../source header; touch first
+        build stamp: sh first
+          c = test object -nt header || cp header object; touch stamp
+        """);
+    project.buildTargets();
+    project.writeFile("source", "edited");
+    TestRun run =
+        new TestRun(
+            cluster,
+            project
+                .runNinja("--detach", "--paused", "first")
+                .expectSuccess()
+                .parseJson()
+                .path("run")
+                .asText());
+    run.runJson("restart", "first", "--env", "NAME=value");
+    project.resumeAndAttach(run);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("edited");
+  }
+
+  @Test
   void localBuildFollowsAnEditDuringTheRun() throws IOException {
     TestRun run = project.submitPaused();
     project.writeFile("source", "edited");
