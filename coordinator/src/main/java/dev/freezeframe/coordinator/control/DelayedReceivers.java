@@ -25,10 +25,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * The receivers that may wait for a task without a usable worker, so that their timeouts must not
- * advance. That is a ready task that was lost or that no worker matches, or one whose dependency
- * runs on a silent worker. A receiver's own worker detects a live sender that is unreachable.
- * {@link EarlyReceivers} are included too.
+ * The receivers whose timeouts must not advance: {@link EarlyReceivers}, and all that may wait for
+ * a delayed task through files and channels. A task is delayed if it is ready but was lost or
+ * matches no worker, if its dependency runs on a silent worker or awaits a held sender, or if it
+ * executes as an early receiver. The workers detect a live sender that is unreachable, and pass
+ * that on through channels.
  */
 final class DelayedReceivers implements StateListener {
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
@@ -107,22 +108,26 @@ final class DelayedReceivers implements StateListener {
           SchedulingView view = schedulingViews.apply(run);
           long nowMs = RunStates.getRunningTimeMs(run.getHeader(), logTimeMs.getAsLong());
           BitSet changed = tracked.receivers;
-          tracked.receivers = findReceiversOfUnplacedTasks(run, view);
-          tracked.receivers.or(tracked.earlyReceivers.findReceivers(nowMs, view.isDeferred()));
+          BitSet early = tracked.earlyReceivers.findReceivers(nowMs, view.isDeferred());
+          tracked.receivers = findReceiversOfDelayedTasks(run, view, early);
+          tracked.receivers.or(early);
           changed.xor(tracked.receivers);
           changed.stream().forEach(task -> onChanged.accept(run, task));
           periodicUpdate.request();
         });
   }
 
-  private BitSet findReceiversOfUnplacedTasks(Run run, SchedulingView view) {
+  private BitSet findReceiversOfDelayedTasks(Run run, SchedulingView view, BitSet earlyReceivers) {
     IntStream roots =
         IntStream.range(0, run.getGraph().getTaskCount())
             .mapMulti(
                 (task, sink) -> {
                   TaskState state = run.getTask(task);
                   if (state.getPhase() == TaskState.Phase.ASSIGNED) {
-                    if (isSilent.test(WorkerId.of(state.getCurrent().getWorker()))) {
+                    if (earlyReceivers.get(task)) {
+                      sink.accept(task);
+                    } else if (view.awaitsHeldSender().test(task)
+                        || isSilent.test(WorkerId.of(state.getCurrent().getWorker()))) {
                       Arrays.stream(run.getGraph().getDependents(task))
                           .filter(next -> run.getTask(next).getPhase() == TaskState.Phase.PENDING)
                           .forEach(sink);

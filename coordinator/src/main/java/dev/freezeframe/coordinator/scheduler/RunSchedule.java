@@ -66,6 +66,9 @@ final class RunSchedule {
   /** Polling attempts that have given back their CPU slots. */
   private final BitSet yieldingTasks = new BitSet();
 
+  /** See {@link SchedulingView#awaitsHeldSender}. */
+  private final BitSet heldReceivers = new BitSet();
+
   private boolean holdsCpus;
   private boolean isClosed;
   private long usedMilliCpus;
@@ -222,6 +225,7 @@ final class RunSchedule {
       poolOccupancy.changeCount(getRequirements(task), -1);
       shortTasks.setAssigned(task, false);
       yieldingTasks.clear(task);
+      heldReceivers.clear(task);
       activities.set(task, ActivityReport.Activity.FETCHING_INPUTS);
     }
   }
@@ -258,8 +262,9 @@ final class RunSchedule {
     return activities.get(task);
   }
 
-  void setActivity(int task, ActivityReport.Activity activity) {
-    activities.set(task, activity);
+  void setActivity(int task, ActivityReport report) {
+    activities.set(task, report.getActivity());
+    heldReceivers.set(task, report.getAwaitsHeldSender());
     yieldingTasks.clear(task);
     synchronizeTask(task);
   }
@@ -439,6 +444,7 @@ final class RunSchedule {
         activities.takeSnapshot(),
         Collections.unmodifiableMap(blockingReasons),
         deferral.getDeferredTasks(),
+        ((BitSet) heldReceivers.clone())::get,
         unreachablePeers,
         workers.listWorkersLowOnDiskSpace());
   }

@@ -207,8 +207,7 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   public void onActivity(Run run, ActivityReport report) {
-    updateSchedule(
-        run, schedule -> schedule.setActivity(report.getAttempt().getTask(), report.getActivity()));
+    updateSchedule(run, schedule -> schedule.setActivity(report.getAttempt().getTask(), report));
   }
 
   public void onLocalOutputs(Run run, LocalOutputs outputs) {

@@ -86,6 +86,11 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
+  public boolean awaitsHeldSender() {
+    return attempt.endpoint.awaitsHeldSender();
+  }
+
+  @Override
   public boolean hasUnconfirmedTimeout() {
     return attempt.endpoint.hasUnconfirmedTimeout();
   }

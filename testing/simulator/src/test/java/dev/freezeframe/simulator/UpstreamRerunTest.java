@@ -246,6 +246,66 @@ final class UpstreamRerunTest {
     assertReceiverGetsTheMessage(1);
   }
 
+  @Test
+  void receiverOfAnEarlyRelayIsHeldWithIt() {
+    scenario.addTask(CONNECT, computeFor(30)).addReceivers(2);
+    scenario.addTask(computeFor(10));
+    scenario.addTask(CONNECT, receiveWithin(1), sendTo(3)).addDependencies(1).addReceivers(3);
+    scenario.addTask(CONNECT, receiveWithin(5));
+
+    restartFirstTaskAfter(13);
+
+    assertReceiverGetsTheMessage(3);
+  }
+
+  @Test
+  void receiverBehindTheOutputOfAHeldReceiverIsHeldWithIt() {
+    scenario.addTask(CONNECT, computeFor(30)).addReceivers(1);
+    scenario.addTask(CONNECT, receiveWithin(2));
+    scenario.addTask(CONNECT, sendTo(3)).addDependencies(1).addReceivers(3);
+    scenario.addTask(CONNECT, receiveWithin(6));
+    scenario.startRun();
+
+    scenario.simulation.network.holdFrames(
+        scenario.getWorkerOf(0).getId(), scenario.getWorkerOf(1).getId());
+    scenario.simulation.runFor(Duration.ofSeconds(8));
+    scenario.simulation.network.removeFaults();
+
+    assertReceiverGetsTheMessage(3);
+  }
+
+  @Test
+  void receiverThatNeverWaitsTimesOutWhileItsSenderHasNoWorker() {
+    scenario
+        .addTask(CONNECT, sendTo(1))
+        .addReceivers(1)
+        .getRequirementsBuilder()
+        .putLabels(SimulatedWorker.ID_LABEL, "absent");
+    scenario.addTask(CONNECT, computeFor(1000)).setTimeoutMs(3000);
+    scenario.startRun();
+
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.getTask(1).getPhase()).isEqualTo(TaskState.Phase.FAILED);
+  }
+
+  @Test
+  void receiverThatWaitsOnlyAfterAHoldGetsTheHeldTime() {
+    SimulatedWorker worker = List.copyOf(scenario.simulation.getWorkers()).getLast();
+    worker.getProcess().stall(Scenario.BEYOND_FENCE_TIMEOUT.plusSeconds(10));
+    scenario.simulation.runFor(Scenario.BEYOND_FENCE_TIMEOUT);
+    scenario
+        .addTask(CONNECT, computeFor(15), sendTo(1))
+        .addReceivers(1)
+        .getRequirementsBuilder()
+        .putLabels(SimulatedWorker.ID_LABEL, worker.getId());
+    scenario.addTask(CONNECT, computeFor(15), DRAIN).setTimeoutMs(18_000);
+    scenario.startRun();
+
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
+    assertReceiverGetsTheMessage(1);
+  }
+
   private void restartFirstTaskAfter(int seconds) {
     scenario.startRun();
     scenario.simulation.runFor(Duration.ofSeconds(seconds));

@@ -101,7 +101,8 @@ public final class Attempt {
   private boolean commandStarted;
   private boolean hasExpiredWait;
   private boolean launchedByStep;
-  private boolean keepsDisturbed = true;
+  private boolean awaitsHeldSender;
+  private volatile boolean keepsDisturbed = true;
   private volatile boolean held;
   private volatile boolean hasSent;
   private Optional<Epoch> saveEpoch = Optional.empty();
@@ -215,6 +216,7 @@ public final class Attempt {
   /** Must be called about once per {@link AttemptContext#getTickInterval}. */
   public void onTick() {
     clock.onTick();
+    setAwaitsHeldSender(stage == Stage.EXECUTING && ports.endpoint().awaitsHeldSender());
     if (stage == Stage.EXECUTING && mayAdvance()) {
       clock
           .sampleActivity(ports.endpoint().getReceiveWaitNanos(), ports.endpoint().isPolling())
@@ -552,10 +554,21 @@ public final class Attempt {
     }
   }
 
+  private void setAwaitsHeldSender(boolean awaits) {
+    if (awaitsHeldSender != awaits && isLive()) {
+      awaitsHeldSender = awaits;
+      reportActivity();
+    }
+  }
+
   private void reportActivity() {
     context
         .getProgressReport()
-        .addActivities(ActivityReport.newBuilder().setAttempt(id).setActivity(activity));
+        .addActivities(
+            ActivityReport.newBuilder()
+                .setAttempt(id)
+                .setActivity(activity)
+                .setAwaitsHeldSender(awaitsHeldSender));
   }
 
   private void reportExpiredWait() {
@@ -710,6 +723,11 @@ public final class Attempt {
     @Override
     public boolean mustPostponeCalls() {
       return ports.execution().awaitsStallVerdict();
+    }
+
+    @Override
+    public boolean isDiscardPending() {
+      return !keepsDisturbed && isDisturbed();
     }
 
     @Override

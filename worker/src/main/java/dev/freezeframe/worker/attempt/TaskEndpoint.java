@@ -71,10 +71,16 @@ public interface TaskEndpoint {
   long getReceiveWaitNanos();
 
   /**
-   * Returns the total time for which a pause or a fault has held a sender while this gate was open.
+   * Returns the total time for which a sender was held while this gate was open, up to the total
+   * time for which the task has waited or polled for messages.
    */
   default long getFrozenSenderNanos() {
     return 0;
+  }
+
+  /** Returns whether the task waits or polls while a sender is frozen or unreachable. */
+  default boolean awaitsHeldSender() {
+    return false;
   }
 
   /** Gives each waiting receive its whole timeout again. */
@@ -131,6 +137,11 @@ public interface TaskEndpoint {
 
     /** Returns whether calls have to wait for the verdict on a stall of the worker. */
     default boolean mustPostponeCalls() {
+      return false;
+    }
+
+    /** Returns whether the attempt is disturbed, and will be killed once no call is held. */
+    default boolean isDiscardPending() {
       return false;
     }
 

@@ -74,6 +74,9 @@ final class CallDispatcher {
   private final Stopwatch openTime;
   private final Stopwatch receiveWaitTime;
 
+  /** Runs while the gate is open and {@link #isAwaitingMessage}. */
+  private final Stopwatch awaitingTime;
+
   /** Runs while the gate is open and {@link #isSenderHeld} is false. */
   private final Stopwatch timeoutTime;
 
@@ -125,6 +128,7 @@ final class CallDispatcher {
             context, inbox, this::isReceiving, this::excludeSilence, this::dispatchCalls);
     this.freezeNotices = new FreezeNotices(context, this::findNearestSenderDistance, outbox);
     this.receiveWaitTime = new Stopwatch(openTime::getElapsedNanos);
+    this.awaitingTime = new Stopwatch(openTime::getElapsedNanos);
   }
 
   void openGate(Gate newGate) {
@@ -216,7 +220,7 @@ final class CallDispatcher {
       receiveCount++;
     }
     dispatchCall(call);
-    receiveWaitTime.setRunning(receiveCount > 0);
+    updateWaitTimes();
     reportHeldCalls();
   }
 
@@ -297,8 +301,21 @@ final class CallDispatcher {
     return receiveWaitTime.getElapsedNanos();
   }
 
+  /** A task that hangs outside the task API has to time out, since a sender may need its slot. */
   long getFrozenSenderNanos() {
-    return frozenSenderTime.getElapsedNanos();
+    return Math.min(frozenSenderTime.getElapsedNanos(), awaitingTime.getElapsedNanos());
+  }
+
+  boolean isAwaitingMessage() {
+    return isReceiving() || isPolling;
+  }
+
+  /** Ignores {@link #upstreamDelayed}, which would otherwise sustain itself on a cycle. */
+  boolean awaitsHeldSender() {
+    return gateState == GateState.OPEN
+        && !gate.stepping()
+        && isAwaitingMessage()
+        && findNearestSenderDistance().isPresent();
   }
 
   boolean isReceiving() {
@@ -371,8 +388,14 @@ final class CallDispatcher {
   private void removeCall(TaskConnection connection) {
     Call call = calls.remove(connection);
     if (call != null && call.request instanceof Request.Receive) {
-      receiveWaitTime.setRunning(--receiveCount > 0);
+      receiveCount--;
+      updateWaitTimes();
     }
+  }
+
+  private void updateWaitTimes() {
+    receiveWaitTime.setRunning(isReceiving());
+    awaitingTime.setRunning(isAwaitingMessage());
   }
 
   /** Returns the reply, or null if the call has had no effect yet and keeps waiting. */
@@ -399,6 +422,10 @@ final class CallDispatcher {
 
   private @Nullable Reply executeReceive(Call call, Request.Receive receive) {
     if (!context.hasLease()) {
+      return null;
+    }
+    if (isSenderHeld() && !gate.stepping() && listener.isDiscardPending()) {
+      // A reply would end this attempt, and the same hold would then disturb the next one.
       return null;
     }
     List<Reply.Message> messages = inbox.takeMessages(receive.maxCount());

@@ -251,6 +251,13 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
+  public boolean awaitsHeldSender() {
+    synchronized (context) {
+      return dispatcher.awaitsHeldSender();
+    }
+  }
+
+  @Override
   public void restartReceiveTimeouts() {
     synchronized (context) {
       dispatcher.restartReceiveTimeouts();
@@ -301,7 +308,7 @@ public final class Endpoint implements TaskEndpoint {
   /** Returns whether the task is blocked in {@code receive}, or polls. */
   public boolean isAwaitingMessage() {
     synchronized (context) {
-      return dispatcher.isReceiving() || dispatcher.isPolling();
+      return dispatcher.isAwaitingMessage();
     }
   }
 

@@ -113,6 +113,11 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   }
 
   @Override
+  public boolean isDiscardPending() {
+    return disturbed;
+  }
+
+  @Override
   public boolean mustPostponeCalls() {
     return awaitsStallVerdict;
   }

@@ -222,6 +222,24 @@ class UnreachableSenderTest {
     assertThat(receiver.endpoint.hasUnconfirmedTimeout()).isFalse();
   }
 
+  /** A command is killed only when none of its calls is held. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void disturbedReceiverStaysHeldDespiteMessagesUnlessItIsKept(boolean isKept) {
+    receiver.setLiveSource(sender);
+    receiver.endpoint.setUpstreamDelayed(true);
+    receiver.call(new Request.Receive(1, OptionalLong.empty()));
+    receiver.keptDisturbed = isKept;
+    receiver.disturbed = !isKept;
+
+    sender.send(1, "row");
+    advanceTime(TIMEOUT);
+    assertThat(receiver.callHeld).isEqualTo(!isKept);
+
+    receiver.endpoint.setUpstreamDelayed(false);
+    assertThat(receiver.callHeld).isFalse();
+  }
+
   private void pollFor(Duration duration) {
     for (long index = 0; index < duration.toSeconds(); index++) {
       advanceTime(Duration.ofSeconds(1));
