@@ -91,6 +91,11 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
+  public void setCommitOverdue(boolean overdue) {
+    attempt.endpoint.setCommitOverdue(overdue);
+  }
+
+  @Override
   public boolean hasUnconfirmedTimeout() {
     return attempt.endpoint.hasUnconfirmedTimeout();
   }

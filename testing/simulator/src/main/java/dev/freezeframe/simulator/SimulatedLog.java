@@ -22,6 +22,7 @@ final class SimulatedLog {
   private final Queue<RecordBatch> proposed = new ArrayDeque<>();
   private Optional<SimulatedCoordinator> leader = Optional.empty();
   private long term;
+  private Duration commitDelay = Duration.ZERO;
   private Duration minLatency = MIN_ROUND_TRIP;
   private int maxLatencyMs = 5;
 
@@ -42,6 +43,11 @@ final class SimulatedLog {
     minLatency = latency;
   }
 
+  /** Delays commits but not the renewal of leases, like a slow disk. */
+  void setCommitDelay(Duration delay) {
+    commitDelay = delay;
+  }
+
   void setMaxLatencyMs(int millis) {
     maxLatencyMs = millis;
   }
@@ -50,7 +56,7 @@ final class SimulatedLog {
     if (batch.getTerm() == term) {
       proposed.add(batch);
       simulation.events.schedule(
-          drawLatency(),
+          drawLatency().plus(commitDelay),
           () -> {
             if (batch.getTerm() == term) {
               commitEntries(Math.min(1, proposed.size()));

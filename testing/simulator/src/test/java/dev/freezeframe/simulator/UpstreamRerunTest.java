@@ -306,6 +306,28 @@ final class UpstreamRerunTest {
     assertReceiverGetsTheMessage(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receiveOutlastsTheDelayedCommitOfItsSenderAndThenExpiresOnlyIfThatFailed(boolean fails) {
+    scenario
+        .addTask(CONNECT, computeFor(1), fails ? new Instruction.Fail() : computeFor(0))
+        .addReceivers(1);
+    scenario.addTask(CONNECT, receiveWithin(3));
+    // Keeps the run from ending with the failure.
+    scenario.addTask(computeFor(100));
+    scenario.startRun();
+
+    scenario.simulation.log.setCommitDelay(Duration.ofSeconds(6));
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+    scenario.simulation.log.setCommitDelay(Duration.ZERO);
+    scenario.waitUntil(() -> scenario.getTask(0).getPhase() != TaskState.Phase.ASSIGNED);
+    assertThat(scenario.getTask(1).getCurrent().getHasExpiredWait()).isFalse();
+
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(scenario.getTask(1).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
+    assertThat(scenario.getTask(1).getCurrent().getHasExpiredWait()).isEqualTo(fails);
+  }
+
   private void restartFirstTaskAfter(int seconds) {
     scenario.startRun();
     scenario.simulation.runFor(Duration.ofSeconds(seconds));

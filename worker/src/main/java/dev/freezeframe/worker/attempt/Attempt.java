@@ -102,6 +102,10 @@ public final class Attempt {
   private boolean hasExpiredWait;
   private boolean launchedByStep;
   private boolean awaitsHeldSender;
+
+  /** The number of successive ticks at which the result was saved but not committed. */
+  private long uncommittedTickCount;
+
   private volatile boolean keepsDisturbed = true;
   private volatile boolean held;
   private volatile boolean hasSent;
@@ -216,6 +220,7 @@ public final class Attempt {
   /** Must be called about once per {@link AttemptContext#getTickInterval}. */
   public void onTick() {
     clock.onTick();
+    updateCommitOverdue();
     setAwaitsHeldSender(stage == Stage.EXECUTING && ports.endpoint().awaitsHeldSender());
     if (stage == Stage.EXECUTING && mayAdvance()) {
       clock
@@ -551,6 +556,17 @@ public final class Attempt {
     if (activity != next) {
       activity = next;
       reportActivity();
+    }
+  }
+
+  /** A commit is overdue after a whole tick interval. */
+  private void updateCommitOverdue() {
+    boolean wasOverdue = uncommittedTickCount > 1;
+    boolean awaitsCommit = stage == Stage.SAVED && !assignment.getAwaitsProducers();
+    uncommittedTickCount = awaitsCommit ? uncommittedTickCount + 1 : 0;
+    boolean isOverdue = uncommittedTickCount > 1;
+    if (isOverdue != wasOverdue) {
+      ports.endpoint().setCommitOverdue(isOverdue);
     }
   }
 

@@ -83,6 +83,9 @@ public interface TaskEndpoint {
     return false;
   }
 
+  /** Sets whether the task has exited and the commit that ends its channels is late. */
+  default void setCommitOverdue(boolean overdue) {}
+
   /** Gives each waiting receive its whole timeout again. */
   default void restartReceiveTimeouts() {}
 

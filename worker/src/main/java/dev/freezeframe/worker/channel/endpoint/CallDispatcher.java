@@ -99,6 +99,7 @@ final class CallDispatcher {
   private boolean isPolling;
   private boolean callHeld;
   private boolean upstreamDelayed;
+  private boolean commitOverdue;
   private boolean hasConfirmedTimeout;
   private boolean hasUnconfirmedTimeout;
 
@@ -126,7 +127,9 @@ final class CallDispatcher {
     this.reachability =
         new SenderReachability(
             context, inbox, this::isReceiving, this::excludeSilence, this::dispatchCalls);
-    this.freezeNotices = new FreezeNotices(context, this::findNearestSenderDistance, outbox);
+    this.freezeNotices =
+        new FreezeNotices(
+            context, () -> commitOverdue ? OptionalInt.of(0) : findNearestSenderDistance(), outbox);
     this.receiveWaitTime = new Stopwatch(openTime::getElapsedNanos);
     this.awaitingTime = new Stopwatch(openTime::getElapsedNanos);
   }
@@ -176,6 +179,12 @@ final class CallDispatcher {
       upstreamDelayed = delayed;
       dispatchCalls();
     }
+  }
+
+  /** See {@link TaskEndpoint#setCommitOverdue}. */
+  void setCommitOverdue(boolean overdue) {
+    commitOverdue = overdue;
+    freezeNotices.updateRelayedNotice();
   }
 
   private void reportHeldCalls() {

@@ -258,6 +258,13 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
+  public void setCommitOverdue(boolean overdue) {
+    synchronized (context) {
+      dispatcher.setCommitOverdue(overdue);
+    }
+  }
+
+  @Override
   public void restartReceiveTimeouts() {
     synchronized (context) {
       dispatcher.restartReceiveTimeouts();
