@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.protocol.ActivityReport.Activity;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
@@ -28,8 +30,8 @@ import java.util.stream.IntStream;
  * The receivers whose timeouts must not advance: {@link EarlyReceivers}, and all that may wait for
  * a delayed task through files and channels. A task is delayed if it is ready but was lost or
  * matches no worker, if its dependency runs on a silent worker or awaits a held sender, or if it
- * executes as an early receiver. The workers detect a live sender that is unreachable, and pass
- * that on through channels.
+ * executes as an early receiver. So is one that saves its result while a worker is silent. The
+ * workers detect a live sender that is unreachable, and pass that on through channels.
  */
 final class DelayedReceivers implements StateListener {
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
@@ -46,6 +48,7 @@ final class DelayedReceivers implements StateListener {
   private final LongSupplier logTimeMs;
   private final Function<Run, SchedulingView> schedulingViews;
   private final Predicate<WorkerId> isSilent;
+  private final BooleanSupplier hasSilentWorker;
   private final ObjIntConsumer<Run> onChanged;
   private final CoalescedAction immediateUpdate;
   private final CoalescedAction periodicUpdate;
@@ -58,10 +61,12 @@ final class DelayedReceivers implements StateListener {
       LongSupplier logTimeMs,
       Function<Run, SchedulingView> schedulingViews,
       Predicate<WorkerId> isSilent,
+      BooleanSupplier hasSilentWorker,
       ObjIntConsumer<Run> onChanged) {
     this.schedulingViews = schedulingViews;
     this.logTimeMs = logTimeMs;
     this.isSilent = isSilent;
+    this.hasSilentWorker = hasSilentWorker;
     this.onChanged = onChanged;
     this.immediateUpdate = new CoalescedAction(thread, this::updateRuns);
     this.periodicUpdate = new CoalescedAction(thread, UPDATE_INTERVAL, this::updateRuns);
@@ -103,13 +108,14 @@ final class DelayedReceivers implements StateListener {
   }
 
   private void updateRuns() {
+    boolean savesMayStall = !trackedRuns.isEmpty() && hasSilentWorker.getAsBoolean();
     trackedRuns.forEach(
         (run, tracked) -> {
           SchedulingView view = schedulingViews.apply(run);
           long nowMs = RunStates.getRunningTimeMs(run.getHeader(), logTimeMs.getAsLong());
           BitSet changed = tracked.receivers;
           BitSet early = tracked.earlyReceivers.findReceivers(nowMs, view.isDeferred());
-          tracked.receivers = findReceiversOfDelayedTasks(run, view, early);
+          tracked.receivers = findReceiversOfDelayedTasks(run, view, early, savesMayStall);
           tracked.receivers.or(early);
           changed.xor(tracked.receivers);
           changed.stream().forEach(task -> onChanged.accept(run, task));
@@ -117,14 +123,15 @@ final class DelayedReceivers implements StateListener {
         });
   }
 
-  private BitSet findReceiversOfDelayedTasks(Run run, SchedulingView view, BitSet earlyReceivers) {
+  private BitSet findReceiversOfDelayedTasks(
+      Run run, SchedulingView view, BitSet earlyReceivers, boolean savesMayStall) {
     IntStream roots =
         IntStream.range(0, run.getGraph().getTaskCount())
             .mapMulti(
                 (task, sink) -> {
                   TaskState state = run.getTask(task);
                   if (state.getPhase() == TaskState.Phase.ASSIGNED) {
-                    if (earlyReceivers.get(task)) {
+                    if (earlyReceivers.get(task) || (savesMayStall && isSaving(task, view))) {
                       sink.accept(task);
                     } else if (view.awaitsHeldSender().test(task)
                         || isSilent.test(WorkerId.of(state.getCurrent().getWorker()))) {
@@ -142,6 +149,12 @@ final class DelayedReceivers implements StateListener {
     delayed.stream()
         .forEach(task -> run.getGraph().getTask(task).getReceiversList().forEach(receivers::set));
     return receivers;
+  }
+
+  /** The leader does not know which worker takes the second copy, so it may be a silent one. */
+  private static boolean isSaving(int task, SchedulingView view) {
+    return task < view.activities().size()
+        && view.activities().get(task) == Activity.SAVING_OUTPUTS;
   }
 
   /** A deferred task waits for other tasks, which may in turn wait for a timeout. */

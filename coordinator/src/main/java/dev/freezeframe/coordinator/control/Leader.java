@@ -78,6 +78,7 @@ final class Leader {
             () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()),
             scheduler::createView,
             leases::isSilent,
+            leases::hasSilentWorker,
             publisher::sendAssignment);
     var topology =
         new TopologyPlanner(

@@ -133,6 +133,11 @@ public final class Leases implements SessionListener, StateListener {
     return !isReachable(worker) && thread.getNanoTime() - startNanos >= silenceTimeoutNanos;
   }
 
+  /** Returns whether any worker that has not been fenced is silent. */
+  public boolean hasSilentWorker() {
+    return renewalNanos.keySet().stream().anyMatch(this::isSilent);
+  }
+
   public Set<WorkerId> getReachableWorkers() {
     return requestNanos.keySet().stream()
         .filter(this::isReachable)

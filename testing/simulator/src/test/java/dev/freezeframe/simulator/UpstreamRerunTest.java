@@ -328,6 +328,25 @@ final class UpstreamRerunTest {
     assertThat(scenario.getTask(1).getCurrent().getHasExpiredWait()).isEqualTo(fails);
   }
 
+  @Test
+  void receiverOutlastsASaveThatWaitsForASilentWorker() {
+    scenario.addTask(CONNECT, computeFor(1)).addReceivers(1);
+    scenario.addTask(CONNECT, receiveWithin(2));
+    scenario.startRun();
+    List<SimulatedWorker> busyWorkers = List.of(scenario.getWorkerOf(0), scenario.getWorkerOf(1));
+    Duration stall = ClusterShape.FENCE_TIMEOUT.minusMillis(500);
+
+    scenario.getAttempt(0).isReplicationBlocked = true;
+    scenario.simulation.getWorkers().stream()
+        .filter(worker -> !busyWorkers.contains(worker))
+        .forEach(worker -> worker.getProcess().stall(stall));
+    scenario.simulation.runFor(stall);
+    scenario.getAttempt(0).isReplicationBlocked = false;
+
+    assertThat(scenario.getTask(1).getCurrent().getHasExpiredWait()).isFalse();
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
+  }
+
   private void restartFirstTaskAfter(int seconds) {
     scenario.startRun();
     scenario.simulation.runFor(Duration.ofSeconds(seconds));
