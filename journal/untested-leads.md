@@ -5,7 +5,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 ## Could lose data or give a wrong answer
 
-- A `receive` may time out instead of ending the stream while a coordinator outage, or a slow save, delays the commit of a sender that has exited.
 - No AArch64 program has been paused.
 
 ## Could hang or refuse

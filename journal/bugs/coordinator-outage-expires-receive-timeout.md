@@ -7,4 +7,4 @@
 - **Fix:** Such a sender counts as unreachable once the receiver's worker has had no renewal for a quarter of its lease. That time is then excluded too.
 - **Test:** `UnreachableSenderTest#silentLeaderHoldsTheCallOnlyIfASenderHasNoWorker`
 - **Cost:** An outage of about 5 s reruns a waiting receiver that may read a clock, if one of its senders has not started.
-- **Not covered:** A timeout that ends in the first 2.5 s of the outage, and the end of a stream whose sender has exited but is not committed yet.
+- **Not covered:** A timeout that ends in the first 2.5 s of the outage. See also [outage-expires-receive-before-end-of-stream](outage-expires-receive-before-end-of-stream.md).
