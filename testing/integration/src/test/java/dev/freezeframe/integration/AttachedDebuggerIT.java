@@ -2,7 +2,6 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -17,7 +16,6 @@ class AttachedDebuggerIT {
   final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
 
   @Test
-  @KnownIssue("attached-debugger-expires-receive-timeout")
   void receiveDoesNotTimeOutWhileADebuggerStopsItsSender() {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();

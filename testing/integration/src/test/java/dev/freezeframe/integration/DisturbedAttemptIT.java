@@ -273,6 +273,64 @@ class DisturbedAttemptIT {
     assertFourthAttemptSurvivesPauses(8);
   }
 
+  @Test
+  void receiverWhoseSleepAPauseHasShortenedKeepsNoTimeout() throws InterruptedException {
+    TestRun run = pauseSleepingReceiver();
+    probe.waitForLines("called", 1);
+
+    probe.openGate("end");
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("result")).isEqualTo("complete");
+  }
+
+  @Test
+  void receiverThatGetsItsMessageAfterAShortenedSleepIsNotRerun() throws InterruptedException {
+    probe.openGate("end");
+
+    pauseSleepingReceiver().waitUntilSucceeded();
+
+    assertThat(probe.listStartedAttempts("test")).containsExactly(1);
+  }
+
+  /**
+   * Pauses a receiver during its sleep. Its first attempt then times out unless the gate {@code
+   * end} was open, at which the sender sends. It has a line in {@code called} once that is decided.
+   */
+  private TestRun pauseSleepingReceiver() throws InterruptedException {
+    String send =
+        "python3 -c \"import freezeframe; freezeframe.connect().send('test', b'complete')\"";
+    workflow.addTask("sender", probe.createCommand("wait_for_gate end; " + send)).sendsTo("test");
+    workflow.writeSource(
+        "receiver.py",
+        """
+        import freezeframe, os, time
+        probe = os.environ["PROBE"]
+        is_message_due = os.path.exists(probe + "/end.gate")
+        task = freezeframe.connect()
+        if os.environ["FREEZEFRAME_ATTEMPT"] == "1":
+            print(file=open(probe + "/ready", "a"), flush=True)
+            time.sleep(8)
+        else:
+            print(file=open(probe + "/called", "a"), flush=True)
+            is_message_due = True
+        try:
+            result = task.receive(600 if is_message_due else 0.1).payload
+        except TimeoutError:
+            result = b"truncated"
+        print(file=open(probe + "/called", "a"), flush=True)
+        open("result", "wb").write(result)
+        """);
+    workflow
+        .addTask("test", probe.createCommand("python3 receiver.py"))
+        .inputs("receiver.py")
+        .outputs("result");
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
+    holdPause(run, Duration.ofSeconds(4));
+    return run;
+  }
+
   /** One pause must disturb each of the first three attempts of {@code test}. */
   private void assertFourthAttemptSurvivesPauses(int pauseCount) throws InterruptedException {
     workflow.addTask("receiver", "true");

@@ -62,6 +62,14 @@ public interface AttemptEndpoint {
    */
   void setLogFailureListener(Runnable listener);
 
+  /** Sets an action that precedes the reply to each receive that times out. It must not block. */
+  void setReceiveTimeoutListener(Runnable listener);
+
+  /**
+   * Reports whether a debugger keeps the task stopped, which holds the timeouts of its receivers.
+   */
+  void setStoppedByDebugger(boolean stopped);
+
   /** Returns the files that the channel logs may occupy. */
   List<Path> listLogFiles();
 

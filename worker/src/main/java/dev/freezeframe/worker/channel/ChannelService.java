@@ -182,6 +182,18 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
       logFailureListener = listener;
     }
 
+    @Override
+    public void setReceiveTimeoutListener(Runnable listener) {
+      endpoint.setReceiveTimeoutListener(listener);
+    }
+
+    @Override
+    public void setStoppedByDebugger(boolean stopped) {
+      if (!destroyed) {
+        loop.runAndWait(() -> endpoint.setStoppedByDebugger(stopped));
+      }
+    }
+
     private void onLogFailure(IOException failure) {
       logFailure = Optional.of(failure);
       logFailureListener.run();

@@ -72,6 +72,7 @@ final class ExecSession implements AutoCloseable {
             outputPipe.writeEnd(),
             outputPipes.getOrDefault(ExecFrame.Type.ERROR, outputPipe).writeEnd());
     try (var gate = new DebuggerGate(sandbox);
+        var _ = DebuggerStopMonitor.startMonitor(sandbox);
         AttachedCommand command =
             sandbox.attachCommand(buildShellCommand(), streams, Optional.of(gate))) {
       List.of(streams.input(), streams.output(), streams.error()).forEach(Descriptor::close);

@@ -84,7 +84,7 @@ final class AdvancedTimers {
 
   /** {@code continued} is the entry that an earlier sample has made for the same timer. */
   private Optional<Entry> createEntry(Timer timer, Sample sample, Optional<Entry> continued) {
-    boolean addsUp = timer.kind() == TimerKind.SLEEP && sample.addsUpSleeps();
+    boolean addsUp = timer.isSleep() && sample.addsUpSleeps();
     boolean isPolling =
         continued.map(Entry::isPollingSleep).orElse(true)
             && timer.kind() != TimerKind.EXACT

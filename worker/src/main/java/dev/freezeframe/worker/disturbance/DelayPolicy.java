@@ -8,8 +8,9 @@ package dev.freezeframe.worker.disturbance;
  *     and count as suspicions. That needs an attempt whose successors can defer pauses, or else the
  *     task might never finish.
  * @param countsSuspicions whether it is disturbed by what clock-free programs also do: successive
- *     sleeps, and a call whose descriptor another thread can have replaced. A task that cannot
- *     defer pauses finishes only if its later attempts do not count them.
+ *     sleeps, a sleep before a receive's timeout, and a call whose descriptor another thread can
+ *     have replaced. A task that cannot defer pauses finishes only if its later attempts do not
+ *     count them.
  */
 public record DelayPolicy(boolean isObserved, boolean countsShortStops, boolean countsSuspicions) {
   /** Counts suspicions. */

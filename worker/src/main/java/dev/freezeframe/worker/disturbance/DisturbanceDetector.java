@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /**
  * Follows the delays that the worker imposes on one command, says when they need an {@link
@@ -24,6 +25,8 @@ import java.util.OptionalLong;
  *   <li>all delays of such a script do, if the {@link DelayPolicy} counts them;
  *   <li>a kernel timer has counted a delay and then expired ({@link AdvancedTimers}, {@link
  *       Alarms}, {@link AlarmExits});
+ *   <li>a lone sleep has done so, and a later {@code receive} times out ({@link
+ *       #findLoneSleepExpiry});
  *   <li>stalls exceed the tolerance in total, and a timeout can have expired in them ({@link
  *       StallTimeouts});
  *   <li>it fails, and a process that can read a clock was found during a shorter delay.
@@ -38,6 +41,12 @@ public final class DisturbanceDetector {
 
   /** Clocks and timers are inspected each time that this much stopped time has added up. */
   public static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
+
+  /** See {@link #findLoneSleepExpiry}. */
+  public static final Disturbance EARLY_RECEIVE_TIMEOUT =
+      new Disturbance(
+          "stopped for over 2 s of its sleeps, and a later receive timed out",
+          /* affectsSuccess= */ true);
 
   /** A sample that would fall due within this time is taken early, so that no thaw waits for it. */
   private static final Duration MIN_EXPECTED_STOP_LENGTH = Duration.ofMillis(250);
@@ -90,6 +99,7 @@ public final class DisturbanceDetector {
 
   private final String command;
   private final AdvancedTimers timers = new AdvancedTimers();
+  private final AdvancedTimers loneSleeps = new AdvancedTimers();
   private final Total allDelays = new Total();
   private final Total clockReaderDelays = new Total();
   private final Total scriptDelays = new Total();
@@ -301,14 +311,16 @@ public final class DisturbanceDetector {
   }
 
   private void addSample(Findings findings, Duration length, boolean isLong, boolean isStop) {
-    timers.addStoppedTime(
-        findings.timers(),
+    var sample =
         new AdvancedTimers.Sample(
             findings.inspection().stopNanos(),
             length,
             unsampledStops.length,
             unsampledStops.stopCount,
-            /* addsUpSleeps= */ countsSuspicions(isLong)));
+            /* addsUpSleeps= */ countsSuspicions(isLong));
+    Predicate<Timer> isLoneSleep = timer -> timer.kind() == TimerKind.LONE_SLEEP;
+    timers.addStoppedTime(findings.timers().stream().filter(isLoneSleep.negate()).toList(), sample);
+    loneSleeps.addStoppedTime(findings.timers().stream().filter(isLoneSleep).toList(), sample);
     firstClockReader = firstClockReader.or(findings::clockReader);
     if (isLong
         && findings.clockReader().isPresent()
@@ -325,6 +337,17 @@ public final class DisturbanceDetector {
       recordCause(scriptDelays, findings.scriptClockReader().get());
     }
     unsampledStops = new Total();
+  }
+
+  /**
+   * Returns when a lone sleep ends that has counted more stopped time than the tolerance. The
+   * task's senders have lost that time, so a {@code receive} that times out later disturbs the
+   * command.
+   */
+  public OptionalLong findLoneSleepExpiry() {
+    return policy.countsSuspicions()
+        ? loneSleeps.findEarliestExpiry(_ -> true)
+        : OptionalLong.empty();
   }
 
   /** Records that a stop has interrupted a system call that the tracer could not complete. */

@@ -50,7 +50,11 @@ final class KernelTimers {
     }
 
     boolean endsWithCall() {
-      return kind == TimerKind.WAIT || kind == TimerKind.SLEEP;
+      return kind == TimerKind.WAIT || isSleep();
+    }
+
+    boolean isSleep() {
+      return kind == TimerKind.SLEEP || kind == TimerKind.LONE_SLEEP;
     }
   }
 
@@ -61,6 +65,8 @@ final class KernelTimers {
     WAIT,
     /** A sleep that races other work. A loop can count such sleeps instead of reading a clock. */
     SLEEP,
+    /** A sleep while nothing else in the task is working. It can race only other tasks. */
+    LONE_SLEEP,
     /** It can be periodic, and its process can have several of the same description. */
     REARMABLE
   }
@@ -103,11 +109,10 @@ final class KernelTimers {
         processes.stream()
             .flatMap(process -> process.getWaits().stream().filter(wait -> !isIdle(process, wait)))
             .count();
-    if (activeThreadCount > 1) {
-      for (StoppedProcess process : processes) {
-        if (process.getKind() != ProgramKind.BUILD_TOOL) {
-          addWaits(process, Kind.SLEEPING, "was in %s while other work was stopped");
-        }
+    TimerKind timerKind = activeThreadCount > 1 ? TimerKind.SLEEP : TimerKind.LONE_SLEEP;
+    for (StoppedProcess process : processes) {
+      if (process.getKind() != ProgramKind.BUILD_TOOL) {
+        addWaits(process, Kind.SLEEPING, timerKind, "was in %s while other work was stopped");
       }
     }
   }
@@ -124,15 +129,15 @@ final class KernelTimers {
   }
 
   private void addTimedWaits(StoppedProcess process) {
-    addWaits(process, Kind.TIMED, "was in %s with a timeout");
+    addWaits(process, Kind.TIMED, TimerKind.WAIT, "was in %s with a timeout");
   }
 
-  private void addWaits(StoppedProcess process, Kind kind, String mechanismFormat) {
+  private void addWaits(
+      StoppedProcess process, Kind kind, TimerKind timerKind, String mechanismFormat) {
     for (ThreadWait wait : process.getWaits()) {
       if (wait.kind() == kind) {
         String description =
             process.describeProcess() + " " + mechanismFormat.formatted(wait.callName());
-        TimerKind timerKind = kind == Kind.SLEEPING ? TimerKind.SLEEP : TimerKind.WAIT;
         timers.add(
             new Timer(wait.threadId(), description, wait.timeout().orElseThrow(), timerKind));
       }

@@ -158,6 +158,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
             /* countsSuspicions= */ !hasChannels
                 || !specification.getFollowsRepeatedDisturbances()));
     log.setFlusher(sandbox::flushLog);
+    endpoint.setReceiveTimeoutListener(sandbox::recordReceiveTimeout);
+    sandbox.setDebuggerStopListener(endpoint::setStoppedByDebugger);
     endpoint.markLaunched(sandbox::listProcesses);
     endpoint.setLogFailureListener(
         () -> {

@@ -77,6 +77,7 @@ final class LinuxSandbox implements Sandbox {
   private final Consumer<SandboxExit> exitListener;
   private final CompletableFuture<Boolean> commandStarted = new CompletableFuture<>();
   private final CompletableFuture<Boolean> exited = new CompletableFuture<>();
+  private final DebuggerStops debuggerStops = new DebuggerStops();
   private volatile Phase phase = Phase.SETTING_UP;
 
   /** Present from the end of the setup until the remaining processes are killed. */
@@ -205,6 +206,21 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
+  public void recordReceiveTimeout() {
+    inspector.recordReceiveTimeout();
+  }
+
+  @Override
+  public void setDebuggerStopListener(Consumer<Boolean> listener) {
+    debuggerStops.setListener(listener);
+  }
+
+  @Override
+  public void recordDebuggerStop(boolean begins) {
+    debuggerStops.recordChange(begins);
+  }
+
+  @Override
   public boolean isDisturbed() {
     return inspector.isDisturbed();
   }
@@ -243,6 +259,7 @@ final class LinuxSandbox implements Sandbox {
     return disturbance
         .filter(Disturbance::affectsSuccess)
         .or(inspector::findAbandonedCall)
+        .or(inspector::findEarlyReceiveTimeout)
         .or(() -> disturbance);
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -63,6 +64,17 @@ public interface Sandbox {
 
   /** Records that a process has closed its connection during a call. Also valid after the exit. */
   void recordAbandonedCall();
+
+  /** Records that a {@code receive} of the task API has timed out. Does not block. */
+  void recordReceiveTimeout();
+
+  /**
+   * {@code listener} learns whether any stop of {@link #recordDebuggerStop} lasts. It may block.
+   */
+  void setDebuggerStopListener(Consumer<Boolean> listener);
+
+  /** Records the beginning or the end of a period in which a debugger keeps a thread stopped. */
+  void recordDebuggerStop(boolean begins);
 
   /** Returns whether the command is known to be disturbed, even if it is kept. */
   boolean isDisturbed();

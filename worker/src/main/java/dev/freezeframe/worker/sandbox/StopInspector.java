@@ -84,6 +84,8 @@ final class StopInspector {
   private final AtomicInteger stallInspectionCount = new AtomicInteger();
   private volatile Optional<Disturbance> abandonedCallVerdict = Optional.empty();
   private volatile boolean callAbandoned;
+  private volatile OptionalLong loneSleepExpiryNanos = OptionalLong.empty();
+  private volatile boolean receiveTimedOutEarly;
 
   /** A period in which a call of the task API is held, and no process is stopped. */
   private static final class Hold {
@@ -211,6 +213,19 @@ final class StopInspector {
     return callAbandoned ? abandonedCallVerdict : Optional.empty();
   }
 
+  /** Thread-safe. */
+  void recordReceiveTimeout() {
+    if (!receiveTimedOutEarly && isDue(loneSleepExpiryNanos)) {
+      receiveTimedOutEarly = true;
+      loop.submitAction(this::applyEvidence);
+    }
+  }
+
+  /** Thread-safe. */
+  Optional<Disturbance> findEarlyReceiveTimeout() {
+    return Optional.of(DisturbanceDetector.EARLY_RECEIVE_TIMEOUT).filter(_ -> receiveTimedOutEarly);
+  }
+
   /** See {@link Sandbox#setKeepsDisturbed}. */
   void setKeepsDisturbed(boolean keeps) {
     keepsDisturbed = keeps;
@@ -224,7 +239,7 @@ final class StopInspector {
 
   /** Returns whether the command is known to be disturbed, even if it is kept. Thread-safe. */
   boolean isDisturbed() {
-    return isDue(disturbanceNanos) || isDiscardDue();
+    return isDue(disturbanceNanos) || isDiscardDue() || receiveTimedOutEarly;
   }
 
   private static boolean isDue(OptionalLong dueNanos) {
@@ -356,7 +371,8 @@ final class StopInspector {
     if (discardDeadlineNanos.isPresent()) {
       return;
     }
-    findAbandonedCall().ifPresent(detector::recordDisturbance);
+    findAbandonedCall().or(this::findEarlyReceiveTimeout).ifPresent(detector::recordDisturbance);
+    loneSleepExpiryNanos = detector.findLoneSleepExpiry();
     if (!finished && detector.watchTimers() && !watchingTimers) {
       watchingTimers = true;
       loop.scheduleAction(

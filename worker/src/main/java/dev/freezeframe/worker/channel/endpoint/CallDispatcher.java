@@ -106,6 +106,7 @@ final class CallDispatcher {
   /** The value of {@link #frozenSenderTime} at the last message or confirmed timeout. */
   private long confirmedHeldNanos;
 
+  private Runnable receiveTimeoutListener = () -> {};
   private boolean discarding;
   private boolean postponing;
   private OptionalLong timerDueNanos = OptionalLong.empty();
@@ -185,6 +186,14 @@ final class CallDispatcher {
   void setCommitOverdue(boolean overdue) {
     commitOverdue = overdue;
     freezeNotices.updateRelayedNotice();
+  }
+
+  void setReceiveTimeoutListener(Runnable timeoutListener) {
+    receiveTimeoutListener = timeoutListener;
+  }
+
+  void setStoppedByDebugger(boolean stopped) {
+    freezeNotices.setStoppedByDebugger(stopped);
   }
 
   private void reportHeldCalls() {
@@ -456,6 +465,7 @@ final class CallDispatcher {
         if (inbox.recordExpiredWait()) {
           listener.onWaitExpired();
         }
+        receiveTimeoutListener.run();
         return Reply.Status.TIMEOUT;
       }
     }

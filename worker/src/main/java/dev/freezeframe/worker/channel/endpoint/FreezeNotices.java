@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 /**
  * Tells an attempt's receivers whether a pause holds it, or holds a task that it receives from,
  * directly or through others. A notice has the distance in channels to that task. An unreachable
- * sender counts as such a task.
+ * sender counts as such a task, and so does one that a debugger keeps stopped.
  *
  * <p>A relayed notice is withdrawn as soon as no sender is nearer to a frozen task than it claims,
  * so the tasks on a cycle do not keep each other's notices alive.
@@ -29,6 +29,7 @@ final class FreezeNotices {
   private long gateOpeningCount;
   private boolean gateOpen;
   private boolean isHeldDown;
+  private boolean stoppedByDebugger;
 
   FreezeNotices(WorkerContext context, Supplier<OptionalInt> nearestSenderDistance, Outbox outbox) {
     this.context = context;
@@ -56,8 +57,19 @@ final class FreezeNotices {
     }
   }
 
+  void setStoppedByDebugger(boolean stopped) {
+    stoppedByDebugger = stopped;
+    updateRelayedNotice();
+  }
+
   void updateRelayedNotice() {
     if (!gateOpen) {
+      return;
+    }
+    if (stoppedByDebugger) {
+      if (!announcedDistance.equals(OptionalInt.of(0))) {
+        announceDistance(OptionalInt.of(0));
+      }
       return;
     }
     int senderDistance = nearestSenderDistance.get().orElse(MAX_DISTANCE);
