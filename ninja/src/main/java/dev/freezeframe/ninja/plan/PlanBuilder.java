@@ -225,6 +225,7 @@ public final class PlanBuilder {
     if (!depfile.isEmpty()) {
       description
           .setDepfile(graph.unifyPath(depfile))
+          .setAlwaysWrites(!edge.hasRestat())
           .setDiscardsDepfile(!edge.statement().expandVariable("deps").isEmpty());
     }
     if (!recipe.responseFile().isEmpty()) {

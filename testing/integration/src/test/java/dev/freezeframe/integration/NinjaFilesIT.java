@@ -38,8 +38,10 @@ class NinjaFilesIT {
 
   private final NinjaProject project = new NinjaProject(cluster);
 
-  @Test
-  void compileThatASharedServerHasTakenOverFails() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compileThatASharedServerHasTakenOverFailsUnlessItHasRestat(boolean hasRestat)
+      throws IOException {
     try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       project.writeFile("main.c", "new");
       project.writeFile("build/main.o", "old");
@@ -48,11 +50,13 @@ class NinjaFilesIT {
           build main.o: sh ../main.c
             c = bash -c ': </dev/tcp/127.0.0.1/%d'
             depfile = main.o.d
+            restat = %s
           """
-              .formatted(server.getLocalPort()));
+              .formatted(server.getLocalPort(), hasRestat ? "1" : ""));
 
-      assertThat(project.runNinja().expectExitCode(1).stdout())
-          .contains("neither an output nor its depfile");
+      String status = project.runNinja().expectExitCode(hasRestat ? 0 : 1).stdout();
+
+      assertThat(status.contains("neither an output nor its depfile")).isEqualTo(!hasRestat);
     }
   }
 

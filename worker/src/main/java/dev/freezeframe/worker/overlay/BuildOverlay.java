@@ -105,12 +105,12 @@ public final class BuildOverlay {
   }
 
   /**
-   * Returns whether the edge has a depfile, and has changed neither that nor one of {@code
+   * Returns whether the edge should write, but has changed neither its depfile nor one of {@code
    * outputs}.
    */
   public boolean hasCompiledNothing(List<String> outputs) throws IOException {
     EdgePlan edge = specification.getEdge();
-    return edge.hasDepfile()
+    return edge.getAlwaysWrites()
         && upper.listChanges().stream()
             .map(UpperLayer.Change::path)
             .noneMatch(path -> path.equals(edge.getDepfile()) || outputs.contains(path));
