@@ -17,7 +17,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -286,37 +285,6 @@ final class DeadlockResolver {
       if (demand.queue().isDeadlocked
           && (restartOtherCycle(demand, workers, permanent)
               || relocateCycleMember(demand, workers, permanent))) {
-        return;
-      }
-    }
-    restartOversizedCycle(
-        blocked.stream().filter(demand -> demand.queue().isDeadlocked).toList(),
-        acceptingWorkers,
-        permanent);
-  }
-
-  /** Restarts a member of a cycle that does not fit even alone, if another demand then fits. */
-  private void restartOversizedCycle(
-      List<Demand> deadlocked, List<WorkerDescriptor> workers, List<Receiver> permanent) {
-    Set<Receiver> members = new HashSet<>();
-    for (Demand demand : deadlocked) {
-      List<Receiver> ownMembers =
-          permanent.stream().filter(receiver -> compareCycles(receiver, demand) == 0).toList();
-      if (new Holdings(ownMembers.stream())
-          .findOverflow(demand, selectWorkers(demand, workers))
-          .isPresent()) {
-        members.addAll(ownMembers);
-      }
-    }
-    for (Demand demand : deadlocked) {
-      Optional<Receiver> victim =
-          restartYieldingReceiver(
-              demand,
-              selectWorkers(demand, workers),
-              permanent,
-              receiver -> members.contains(receiver) && compareCycles(receiver, demand) != 0);
-      if (victim.isPresent()) {
-        victim.get().schedule().oversizedCycles.addCycleOf(victim.get().task());
         return;
       }
     }

@@ -39,7 +39,6 @@ final class RunSchedule {
   final EarlyStarts earlyStarts;
   final WaitGraph waitGraph;
   final ReceiverDeferral deferral;
-  final OversizedCycles oversizedCycles;
   final ShortTasks shortTasks;
 
   /** The workers on which {@link PartitionResolver} has restarted each task, in order. */
@@ -82,7 +81,6 @@ final class RunSchedule {
     this.earlyStarts = new EarlyStarts(run, workers);
     this.waitGraph = new WaitGraph(run);
     this.deferral = new ReceiverDeferral(run, waitGraph, timers, this::synchronizeTask);
-    this.oversizedCycles = new OversizedCycles(run, waitGraph, timers);
     this.shortTasks =
         run.getGraph().hasSharedWorkspace()
             ? ShortTasks.createForNinjaBuild()
@@ -387,13 +385,9 @@ final class RunSchedule {
         : 0;
   }
 
-  /**
-   * Returns {@code task}, and after it the other ready tasks on its cycle of channels, or on its
-   * oversized cycle.
-   */
+  /** Returns {@code task}, and after it the other ready tasks on its cycle of channels. */
   List<Integer> getStartGroup(int task) {
-    List<Integer> cycle =
-        oversizedCycles.getMembersOrDefault(task, run.getGraph().getChannelCycle(task));
+    List<Integer> cycle = run.getGraph().getChannelCycle(task);
     if (cycle.isEmpty()) {
       return List.of(task);
     }

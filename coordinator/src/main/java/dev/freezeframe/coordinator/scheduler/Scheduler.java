@@ -549,9 +549,6 @@ public final class Scheduler implements StateListener, SessionListener {
 
   private boolean placeAll(
       RunSchedule schedule, List<Integer> group, IntFunction<Optional<WorkerId>> findWorker) {
-    if (schedule.oversizedCycles.hasUnreapedPeer(group.getFirst())) {
-      return false;
-    }
     Map<Integer, WorkerId> placements = new LinkedHashMap<>();
     for (int task : group) {
       Optional<WorkerId> worker = findWorker.apply(task);
