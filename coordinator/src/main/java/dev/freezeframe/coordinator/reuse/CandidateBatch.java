@@ -140,6 +140,12 @@ final class CandidateBatch {
       candidate.markRejected(difference.get(), "");
       return;
     }
+    Optional<String> linked =
+        files.findLinkedOutput(candidate.result, files.createView(candidate.lookup.getTask()));
+    if (linked.isPresent()) {
+      candidate.markRejected("it has written " + linked.get() + ", which has a new hard link");
+      return;
+    }
     candidate.hostObservations =
         observations.stream().filter(observation -> !view.covers(observation.getPath())).toList();
     candidate.reused = candidate.result.toBuilder();

@@ -142,6 +142,28 @@ public final class RunFiles {
     return Optional.empty();
   }
 
+  /**
+   * Returns an output of {@code result} to which an ancestor has added a hard link in {@code view}.
+   * A write would change the other names too, and no observation records them.
+   */
+  Optional<String> findLinkedOutput(AttemptResult result, FileView view) throws IOException {
+    if (!run.graph().hasSharedWorkspace()) {
+      return Optional.empty();
+    }
+    for (FileEntry output : result.getSaved().getBundle().getEntriesList()) {
+      String path = Path.of(getBuildDirectory()).resolve(output.getPath()).normalize().toString();
+      long linkId = output.hasFile() ? findHardLinkId(view, path) : 0;
+      if (linkId != 0 && linkId != findHardLinkId(submitted, path)) {
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static long findHardLinkId(FileView view, String path) throws IOException {
+    return view.findEntry(path).map(FileEntry::getHardLinkId).orElse(0L);
+  }
+
   /** Returns a path that the previous result of {@code task} wrote and an ancestor has replaced. */
   Optional<String> findReplacedSource(int task) throws IOException {
     NavigableSet<String> paths =

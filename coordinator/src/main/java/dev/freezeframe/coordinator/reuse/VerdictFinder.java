@@ -102,6 +102,12 @@ public final class VerdictFinder {
             .setReason("it has written " + incompatible.get() + ", which has another type or mode")
             .setPath(incompatible.get());
       }
+      Optional<String> linked = files.findLinkedOutput(result, files.createView(task));
+      if (linked.isPresent()) {
+        return Explanation.newBuilder()
+            .setReason("it has written " + linked.get() + ", which has a new hard link")
+            .setPath(linked.get());
+      }
       return files
           .findDifference(result, files.createView(task))
           .map(

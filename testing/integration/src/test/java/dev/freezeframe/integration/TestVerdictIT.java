@@ -56,6 +56,22 @@ class TestVerdictIT {
   }
 
   @Test
+  void writeShowsThroughTheHardLinkOfAnEarlierTest() throws IOException {
+    configureCmake(
+        "Ninja",
+        """
+        file(WRITE ${CMAKE_BINARY_DIR}/data "1\\n")
+        add_test(NAME link COMMAND ln data alias)
+        add_test(NAME append COMMAND sh -c "echo 2 >>data")
+        """);
+
+    project.buildTargets("--test");
+
+    assertThat(project.resolveOutput("data")).hasContent("1\n2\n");
+    assertThat(project.resolveOutput("alias")).hasContent("1\n2\n");
+  }
+
+  @Test
   void executableBehindALauncherIsBuiltUnlessItsTestIsDisabled() throws IOException {
     project.writeFile("broken.c", "#error");
     configureCmake(
