@@ -9,10 +9,12 @@ import dev.freezeframe.client.toolchain.ToolchainClient;
 import dev.freezeframe.ninja.result.StagedResult;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.protocol.EdgeRecord;
+import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ToolchainSurvey;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -111,6 +113,27 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
       }
     }
     return new MixedVersions(names, explainReaders(results, history, namesByRejected));
+  }
+
+  /**
+   * Omits the new results that may have read the wrong version, and their descendants. A nested
+   * {@code make} would find their files up to date when its edge runs again.
+   *
+   * @param results each after its dependencies
+   */
+  List<StagedResult> selectPublishableResults(List<StagedResult> results) {
+    BitSet withheldTasks = new BitSet();
+    List<StagedResult> selected = new ArrayList<>();
+    for (StagedResult staged : results) {
+      EdgeResult result = staged.result();
+      if ((!result.getSkipped() && reasonsByTask.containsKey(result.getTaskName()))
+          || result.getDependenciesList().stream().anyMatch(withheldTasks::get)) {
+        withheldTasks.set(result.getTask());
+      } else {
+        selected.add(staged);
+      }
+    }
+    return selected;
   }
 
   /** Returns the distinct known answers about host paths other than directories. */

@@ -289,10 +289,13 @@ public final class NinjaBuild {
       return;
     }
     TreeView submittedFiles = earlier.createSubmittedView();
-    OutputPublisher publisher = earlier.createPublisher(client, run, downloader, submittedFiles);
+    MixedVersions mixed =
+        earlier.findMixedVersions(client, downloader.listResults(), submittedFiles);
+    OutputPublisher publisher =
+        earlier.createPublisher(client, run, downloader, mixed, submittedFiles);
     if (!publisher.hasConflicts()) {
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
-      earlier.publishResults(client, publisher, downloader, submittedFiles, () -> {});
+      earlier.publishResults(publisher, downloader, mixed, submittedFiles, () -> {});
     }
   }
 
@@ -314,11 +317,13 @@ public final class NinjaBuild {
           "run %s was not built from the files of the last submission in %s, so its outputs were not written"
               .formatted(run, graph.getBuildDirectory()));
     }
-    OutputPublisher publisher = createPublisher(client, run, downloader, submittedFiles);
-    publishResults(client, publisher, downloader, submittedFiles, hostDigests::awaitPrefetches);
+    MixedVersions mixed = findMixedVersions(client, downloader.listResults(), submittedFiles);
+    mixedNames = mixed.names();
+    OutputPublisher publisher = createPublisher(client, run, downloader, mixed, submittedFiles);
+    publishResults(publisher, downloader, mixed, submittedFiles, hostDigests::awaitPrefetches);
     checkManifestCurrent(status);
     if (status.state() == RunState.SUCCEEDED) {
-      checkDyndepFiles(run, downloader.listResults());
+      checkDyndepFiles(run, mixed.selectPublishableResults(downloader.listResults()));
       if (planner.isEmpty() && !mixedNames.isEmpty()) {
         throw new IOException(
             "the tasks of run %s have used several versions of %s. Repeat the build's own command without --detach, which runs those edges again with one version"
@@ -414,7 +419,11 @@ public final class NinjaBuild {
 
   /** Returns a publisher that has selected its changes. */
   private OutputPublisher createPublisher(
-      FreezeframeClient client, String run, ResultDownloader downloader, TreeView submittedFiles)
+      FreezeframeClient client,
+      String run,
+      ResultDownloader downloader,
+      MixedVersions mixed,
+      TreeView submittedFiles)
       throws IOException {
     // The state of version 1 lacks the listings, and has only the digests of the submitted files.
     FileView view =
@@ -434,7 +443,7 @@ public final class NinjaBuild {
     if (submission.getPublicationTimeNs() != 0) {
       publisher.assumeEarlierPublication();
     }
-    List<StagedResult> results = downloader.listResults();
+    List<StagedResult> results = mixed.selectPublishableResults(downloader.listResults());
     publisher.selectChanges(
         results,
         downloader.getSourceOverrides(),
@@ -467,18 +476,16 @@ public final class NinjaBuild {
   }
 
   private void publishResults(
-      FreezeframeClient client,
       OutputPublisher publisher,
       ResultDownloader downloader,
+      MixedVersions mixed,
       TreeView submittedFiles,
       Runnable awaitHostDigests)
       throws IOException {
-    List<StagedResult> results = downloader.listResults();
+    List<StagedResult> results = mixed.selectPublishableResults(downloader.listResults());
     List<FileEntry> sourceOverrides = downloader.getSourceOverrides();
     DyndepFiles dyndepFiles = readFinalDyndepFiles(results);
     Set<String> revertedPaths = publisher.listRevertedPaths();
-    MixedVersions mixed = findMixedVersions(client, results, submittedFiles);
-    mixedNames = mixed.names();
     // The recording reads no file of the source and build directories.
     try (BackgroundTask<ByteString> historyState =
         new BackgroundTask<>(

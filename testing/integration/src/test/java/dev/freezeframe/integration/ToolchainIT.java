@@ -173,6 +173,33 @@ class ToolchainIT {
   }
 
   @Test
+  void nestedMakeUsesOneVersionOfAProgram() throws IOException {
+    NinjaProject.assumeInstalled("make");
+    project.writeFile("Makefile", "out%: ../Makefile\n\tsleep 1; translate > $@\n");
+    project.writeManifest(
+        IntStream.range(0, TASK_COUNT)
+            .mapToObj(
+                """
+                build stamp%1$d: sh ../Makefile
+                  c = make -s -f ../Makefile out%1$d && touch stamp%1$d
+                build copy%1$d: sh stamp%1$d
+                  c = cp out%1$d copy%1$d
+                """
+                    ::formatted)
+            .collect(Collectors.joining()));
+    restartWorker("worker-1", "new");
+
+    project.runNinja().expectSuccess();
+
+    Set<String> versions = readOutputs();
+    assertThat(versions).hasSize(1);
+    for (int index = 0; index < TASK_COUNT; index++) {
+      assertThat(Files.readString(project.resolveOutput("copy" + index))).isIn(versions);
+    }
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
   void attachFailsIfAScriptHasStartedTwoVersionsAndTheNextBuildUsesOne() throws IOException {
     writeScriptEdges("sleep 1; translate\n");
     restartWorker("worker-1", "new");
