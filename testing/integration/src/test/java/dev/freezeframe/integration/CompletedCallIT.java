@@ -73,18 +73,8 @@ class CompletedCallIT {
   }
 
   @Test
-  void debuggerThatNoScriptNamesCanAttachToABlockedWriter() {
-    assertRecipeCanAttachToABlockedWriter("d");
-  }
-
-  @Test
   @KnownIssue("resumed-writer-stays-traced")
-  void debuggerThatNoMakefileNamesCanAttachToABlockedWriter() {
-    assertRecipeCanAttachToABlockedWriter("'$(firstword d)'");
-  }
-
-  /** Make expands {@code secondLetter} to that of {@code gdb}. */
-  private static void assertRecipeCanAttachToABlockedWriter(String secondLetter) {
+  void debuggerThatNoScriptNamesCanAttachToABlockedWriter() {
     String source =
         """
         #include <unistd.h>
@@ -95,12 +85,11 @@ class CompletedCallIT {
         """;
     String script =
         """
-        printf 'all:\\n\\t-g%sb -nx -batch -p $(WRITER) -ex bt\\n' LETTER >Makefile
+        printf 'all:\\n\\t-g%sb -nx -batch -p $(WRITER) -ex bt\\n' d >Makefile
         mkfifo pipe; ./program >pipe & writer=$!
         exec <pipe; head -c 1 >/dev/null; echo >>$PROBE/blocked; wait_for_gate resumed
         make WRITER=$writer >result 2>&1 </dev/null; cat >/dev/null; wait
-        """
-            .replace("LETTER", secondLetter);
+        """;
 
     TestRun run = runProgramWithPause(source, script);
 

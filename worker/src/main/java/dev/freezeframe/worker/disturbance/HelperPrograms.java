@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,9 +41,6 @@ final class HelperPrograms {
   /** They start commands that their arguments do not show. */
   static final Pattern BUILD_DRIVER = Pattern.compile("(.*/)?(g?make|ninja)");
 
-  private static final List<String> MAKEFILE_NAMES = List.of("GNUmakefile", "makefile", "Makefile");
-  private static final Pattern RECIPE_PREFIX = Pattern.compile("(?m)^\\t[-@+ \\t]*");
-
   private final StoppedProcess shell;
   private final List<StoppedProcess> processes;
   private final boolean countsTimeouts;
@@ -54,11 +50,6 @@ final class HelperPrograms {
 
   private boolean mayPassOnAlarm;
   private boolean tracerFound;
-
-  /** The makefiles that a search for tracers has read. Other searches read none. */
-  private Optional<Set<String>> searchedMakefiles = Optional.empty();
-
-  private Optional<NativeFile> exemptProgram = Optional.empty();
   private final Set<NativeFile> ptraceImporters = new HashSet<>();
 
   HelperPrograms(StoppedProcess shell, List<StoppedProcess> processes) {
@@ -121,9 +112,6 @@ final class HelperPrograms {
     } else if (countsTimeouts
         && (BUILD_DRIVER.matcher(name).matches() || arguments.contains("--build"))) {
       return 1;
-    } else if (searchedMakefiles.isPresent() && name.matches("(.*/)?g?make")) {
-      searchMakefiles(arguments, searchedMakefiles.get());
-      return 0;
     } else if (WRAPPERS.contains(name.replaceFirst("^(/usr)?/bin/", ""))) {
       return countsTimeouts && name.endsWith("timeout")
           ? 1
@@ -138,34 +126,6 @@ final class HelperPrograms {
       case JVM, EVENT_LOOP -> 1;
       case OTHER -> findProgram(name).map(path -> countProgramReads(path, arguments)).orElse(1);
     };
-  }
-
-  /** The recipes are searched like a script, and the remaining text only for names of tracers. */
-  private void searchMakefiles(List<String> arguments, Set<String> searchedPaths) {
-    // A running make has already changed its directory.
-    String directory =
-        findOptionValue(arguments, "-C")
-            .filter(_ -> !BUILD_DRIVER.matcher(shell.getExecutablePath()).matches())
-            .map(path -> path + "/")
-            .orElse("");
-    for (String name : findOptionValue(arguments, "-f").map(List::of).orElse(MAKEFILE_NAMES)) {
-      String path = name.startsWith("/") ? name : directory + name;
-      String source = searchedPaths.add(path) ? shell.readScript(path).orElse("") : "";
-      if (!source.isEmpty()) {
-        tracerFound |= new ScriptText(source).namesTracer();
-        String recipes =
-            source.lines().filter(line -> line.startsWith("\t")).collect(Collectors.joining("\n"));
-        var _ = isClockFree(new ScriptText(RECIPE_PREFIX.matcher(recipes).replaceAll("")));
-      }
-    }
-  }
-
-  private Optional<String> findOptionValue(List<String> arguments, String option) {
-    return arguments.stream()
-        .dropWhile(argument -> !argument.equals(option))
-        .skip(1)
-        .findFirst()
-        .map(this::expandWord);
   }
 
   private ProgramKind classifyProgram(String name) {
@@ -196,10 +156,6 @@ final class HelperPrograms {
       mayPassOnAlarm |=
           (executable.get().mayPassOnAlarm() && namesExistingProcess(arguments))
               || readArgumentScript(arguments).filter(ScriptText::mayPassOnAlarm).isPresent();
-      if (executable.equals(exemptProgram)) {
-        exemptProgram = Optional.empty();
-        return 0;
-      }
       return NativeCode.isClockFree(executable.get()) ? 0 : 1;
     }
     return shell.readScript(path).map(this::countScriptReads).orElse(1);
@@ -240,23 +196,13 @@ final class HelperPrograms {
   }
 
   /**
-   * Returns whether {@code script}, or a script, makefile or program that it names, uses a tracer.
-   * {@code traceeProgram} does not count, because a process cannot trace itself.
+   * Returns whether {@code script}, or a script or program that it names, uses a tracer. {@code
+   * traceeProgram} does not count, because a process cannot trace itself.
    */
   boolean namesTracer(ScriptText script, Optional<NativeFile> traceeProgram) {
-    searchedMakefiles = Optional.of(new HashSet<>());
     var _ = isClockFree(script);
     traceeProgram.ifPresent(ptraceImporters::remove);
     return tracerFound || !ptraceImporters.isEmpty();
-  }
-
-  /**
-   * A program that can start another counts as a clock reader, except for the standard tools, which
-   * have to survive any pause. One command with {@code exemptProgram} does not count.
-   */
-  boolean mayStartUnknownProgram(ScriptText script, Optional<NativeFile> exemptProgram) {
-    this.exemptProgram = exemptProgram;
-    return !isClockFree(script);
   }
 
   /** Judges a shell script that no process is executing, together with those that it sources. */

@@ -65,9 +65,8 @@ public final class KnownProgramTraits implements ProgramTraits {
                 pid ->
                     new StoppedProcess(pid, table, System.nanoTime(), /* stopConfirmed= */ false))
             .toList();
-    var scripts = new Scripts(command, processes);
-    return scripts.mayStartUnknownProgram(traceePid)
-        || scripts.namesTracer(NativeFile.readFile(Path.of("/proc/" + traceePid, "exe")));
+    return new Scripts(command, processes)
+        .namesTracer(NativeFile.readFile(Path.of("/proc/" + traceePid, "exe")));
   }
 
   private static boolean isStandardTool(ProgramKind kind) {

@@ -62,27 +62,6 @@ final class Scripts {
         || processes.stream().anyMatch(process -> hasScriptWithTracer(process, traceeProgram));
   }
 
-  /**
-   * Returns whether the command can start a program, other than {@code traceePid}, of which the
-   * worker does not know what it starts in turn.
-   */
-  boolean mayStartUnknownProgram(int traceePid) {
-    // While its only thread is blocked, a process without children starts nothing.
-    Optional<NativeFile> blockedProgram =
-        processes.stream()
-            .filter(process -> process.getPid() == traceePid)
-            .filter(process -> process.getStatusNumber("Threads") == 1)
-            .filter(_ -> processes.stream().noneMatch(child -> child.getParentPid() == traceePid))
-            .findAny()
-            .flatMap(StoppedProcess::readExecutable);
-    return processes.stream()
-        .limit(1)
-        .anyMatch(
-            process ->
-                new HelperPrograms(process, processes)
-                    .mayStartUnknownProgram(new ScriptText(command), blockedProgram));
-  }
-
   private boolean hasScriptWithTracer(StoppedProcess process, Optional<NativeFile> traceeProgram) {
     return switch (process.getKind()) {
       case SHELL ->
@@ -96,11 +75,7 @@ final class Scripts {
               .map(ScriptText::new)
               .filter(ScriptText::namesTracer)
               .isPresent();
-      default ->
-          HelperPrograms.BUILD_DRIVER.matcher(process.getExecutablePath()).matches()
-              && new HelperPrograms(process, processes)
-                  .namesTracer(
-                      new ScriptText(String.join(" ", process.readArguments())), traceeProgram);
+      default -> false;
     };
   }
 

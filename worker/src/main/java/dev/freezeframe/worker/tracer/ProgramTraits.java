@@ -21,7 +21,7 @@ public interface ProgramTraits {
 
   /**
    * Returns whether a script of the task with the processes {@code pids} names a tracer for {@code
-   * traceePid}, or a program that may start one.
+   * traceePid}.
    */
   boolean hasScriptWithTracer(List<Integer> pids, int traceePid);
 }

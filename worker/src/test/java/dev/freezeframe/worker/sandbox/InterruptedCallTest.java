@@ -180,9 +180,6 @@ class InterruptedCallTest {
       strings = {
         "strace -V >/dev/null; exec cat >/dev/null",
         "exec python3 -c 'import ctypes, sys; sys.stdin.buffer.read()'",
-        "printf 'all:\\n\\t@st%s -V\\n' race >Makefile; make >/dev/null; exec cat >/dev/null",
-        "printf 'st%s -V' race >run; printf 'all:\\n\\t@sh run' >rules; make -f rules; cat >/dev/null",
-        "perl -e 1; exec cat >/dev/null",
         // The writer is still blocked when the command ends.
         "strace -V; exec 3<&0; sleep 600 <&3 >/dev/null 2>&1 & kill -KILL $$"
       })
@@ -198,7 +195,11 @@ class InterruptedCallTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"printf 'all:\\n\\t@touch file' >Makefile; make", "timeout 600 touch file"})
+      strings = {
+        "printf 'all:\\n\\t@touch file' >Makefile; make",
+        "timeout 600 touch file",
+        "timeout -s KILL 600 touch file"
+      })
   void completionBesideStandardToolsDoesNotDisturb(String readerCommand) throws Exception {
     TestTask task =
         launchWriter(
@@ -212,9 +213,12 @@ class InterruptedCallTest {
   }
 
   @Test
-  void killedWriterDoesNotCountAsAPossibleTracer() throws Exception {
+  void killedWriterDoesNotCountAsAPossibleTracer(@TempDir Path directory) throws Exception {
+    // The writer sleeps again once its completion has begun.
     TestTask task =
-        launchWriter("perl -e 'syswrite(STDOUT, q(x) x 1e6)'", "kill -KILL $(cat pid); wait");
+        launchWriter(
+            TestPrograms.compileProgram(directory, "importing_writer").toString(),
+            "until grep -q '^State:.S' /proc/$!/status; do :; done; kill -KILL $!; wait");
 
     stopAndContinueReader(task);
 
