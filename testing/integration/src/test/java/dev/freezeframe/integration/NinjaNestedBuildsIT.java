@@ -39,6 +39,26 @@ class NinjaNestedBuildsIT {
   }
 
   @Test
+  @KnownIssue("nested-make-cannot-replace-excluded-output")
+  void nestedMakeReplacesItsExcludedOutput() throws IOException {
+    NinjaProject.assumeInstalled("make");
+    project.runScript("mkdir dist");
+    project.writeFile("Makefile", "dist/app: source\n\tcp source dist/app\n");
+    project.writeManifest(
+        """
+        build stamp: sh ../source
+          c = make -s -C .. && touch stamp
+        """);
+    Path output = project.directory().resolve("dist/app");
+    project.buildTargets();
+    project.writeFile("source", "edited");
+
+    project.runNinja("--exclude", output).expectSuccess();
+
+    assertThat(output).hasContent("edited");
+  }
+
+  @Test
   void nextBuildUndoesAnOverriddenVariable() {
     TestRun run = project.submitPaused();
     run.runJson("restart", "stamp", "--env", "SUFFIX=-experiment");
