@@ -112,9 +112,9 @@ final class DelayedReceivers implements StateListener {
     trackedRuns.forEach(
         (run, tracked) -> {
           SchedulingView view = schedulingViews.apply(run);
-          long nowMs = RunStates.getRunningTimeMs(run.getHeader(), logTimeMs.getAsLong());
           BitSet changed = tracked.receivers;
-          BitSet early = tracked.earlyReceivers.findReceivers(nowMs, view.isDeferred());
+          BitSet early =
+              tracked.earlyReceivers.findReceivers(logTimeMs.getAsLong(), view.isDeferred());
           tracked.receivers = findReceiversOfDelayedTasks(run, view, early, savesMayStall);
           tracked.receivers.or(early);
           changed.xor(tracked.receivers);

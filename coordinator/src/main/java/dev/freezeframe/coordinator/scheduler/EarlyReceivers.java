@@ -2,9 +2,12 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.PhaseTimes;
 import dev.freezeframe.protocol.TaskState;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,6 +26,12 @@ import java.util.stream.IntStream;
  * not count, because holding the receiver could block or repeat it without end.
  */
 public final class EarlyReceivers {
+  /** Bounds the dispatch and the commit of an attempt, which its worker does not measure. */
+  private static final long MAX_UNMEASURED_MS = 5000;
+
+  /** A running time that is further behind a recorded one shows that the clock was set back. */
+  private static final long CLOCK_TOLERANCE_MS = 1000;
+
   /** {@code lagMs} is the start of the task's current attempt minus its offset. */
   private record Rerun(int task, long lagMs) {}
 
@@ -34,10 +43,15 @@ public final class EarlyReceivers {
     this.waitGraph = new WaitGraph(run);
   }
 
-  /** Returns the early receivers at the running time {@code nowMs}. */
-  public BitSet findReceivers(long nowMs, IntPredicate isDeferred) {
+  /**
+   * Returns the early receivers at the wall-clock time {@code logTimeMs}. A step of that clock,
+   * which a new leader cannot always detect, must not extend a hold.
+   */
+  public BitSet findReceivers(long logTimeMs, IntPredicate isDeferred) {
     BitSet early = new BitSet();
+    long nowMs = RunStates.getRunningTimeMs(run.getHeader(), logTimeMs);
     if (run.getHeader().getSupersessionCount() == 0
+        || logTimeMs + CLOCK_TOLERANCE_MS < run.getHeader().getTransitionTimeMs()
         || listTasks().noneMatch(this::isUnfinishedDependentReceiver)) {
       return early;
     }
@@ -70,6 +84,10 @@ public final class EarlyReceivers {
             task ->
                 run.getTask(task).getCurrent().hasWorker()
                     || (run.isReady(task) && !isDeferred.test(task)))
+        .filter(
+            task ->
+                run.getTask(task).getCurrent().getAssignedAtRunningTimeMs()
+                    <= nowMs + CLOCK_TOLERANCE_MS)
         .mapToObj(
             task -> {
               AttemptState attempt = run.getTask(task).getCurrent();
@@ -99,7 +117,22 @@ public final class EarlyReceivers {
   private long getExecutionMs(int task, long nowMs) {
     AttemptState attempt = TaskStates.getLatestAttempt(run.getTask(task));
     long endMs = attempt.hasEndedAtRunningTimeMs() ? attempt.getEndedAtRunningTimeMs() : nowMs;
-    return attempt.hasWorker() ? Math.max(0, endMs - attempt.getAssignedAtRunningTimeMs()) : 0;
+    long maxMs =
+        attempt.hasResult()
+            ? getMeasuredMs(attempt.getResult()) + MAX_UNMEASURED_MS
+            : Long.MAX_VALUE;
+    return attempt.hasWorker()
+        ? Math.clamp(endMs - attempt.getAssignedAtRunningTimeMs(), 0, maxMs)
+        : 0;
+  }
+
+  /** Returns the time that the attempt's worker has measured with its monotonic clock. */
+  private static long getMeasuredMs(AttemptResult result) {
+    PhaseTimes phases = result.getPhaseTimes();
+    return phases.getInputMs()
+        + phases.getSlotWaitMs()
+        + result.getElapsedMs()
+        + phases.getSaveMs();
   }
 
   private boolean isUnfinishedDependentReceiver(int task) {
