@@ -16,9 +16,19 @@ final class CreatedPaths {
   /** Each pass handles one more level of changes that are made through created links. */
   private static final int MAX_PASS_COUNT = 16;
 
+  /**
+   * Failed moves count too, so each move can double the links, in every pass. The limit allows
+   * nearly 200,000 paths.
+   */
+  private static final long MAX_SIZE_BYTES = 64 << 20;
+
+  /** The estimated heap size of an entry without the characters of its path. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
   private final NavigableMap<String, Set<String>> linkTargets = new TreeMap<>();
   private final Set<String> directories = new HashSet<>();
   private final Set<String> moveDestinations = new HashSet<>();
+  private long sizeBytes;
 
   private CreatedPaths() {}
 
@@ -67,11 +77,11 @@ final class CreatedPaths {
     boolean hasGrown = false;
     for (String path : resolver.resolvePath(access.path(), /* followsLink= */ false).getPaths()) {
       if (operation == Operation.CREATE_DIRECTORY) {
-        hasGrown |= directories.add(path);
+        hasGrown |= addEntry(directories, path, path);
       } else if (operation == Operation.CREATE_LINK) {
         hasGrown |= addLink(path, List.of(access.operand()));
       } else {
-        hasGrown |= moveDestinations.add(path);
+        hasGrown |= addEntry(moveDestinations, path, path);
         for (String source :
             resolver.resolvePath(access.operand(), /* followsLink= */ false).getPaths()) {
           hasGrown |= copyLinks(source, path, files);
@@ -100,8 +110,26 @@ final class CreatedPaths {
     return hasGrown;
   }
 
-  private boolean addLink(String path, Collection<String> targets) {
-    return !targets.isEmpty()
-        && linkTargets.computeIfAbsent(path, _ -> new HashSet<>()).addAll(targets);
+  private boolean addLink(String path, Collection<String> targets) throws UnobservableException {
+    boolean hasGrown = false;
+    for (String target : targets) {
+      hasGrown |= addEntry(linkTargets.computeIfAbsent(path, _ -> new HashSet<>()), target, path);
+    }
+    return hasGrown;
+  }
+
+  /** Adds {@code value}, which describes {@code path}, and returns whether it is new. */
+  private boolean addEntry(Set<String> values, String value, String path)
+      throws UnobservableException {
+    if (!values.add(value)) {
+      return false;
+    }
+    sizeBytes += ENTRY_OVERHEAD_BYTES + path.length();
+    if (sizeBytes > MAX_SIZE_BYTES) {
+      throw new UnobservableException(
+          "the links and directories that it may have created take over %d bytes"
+              .formatted(MAX_SIZE_BYTES));
+    }
+    return true;
   }
 }

@@ -79,6 +79,23 @@ class RootObservationTest {
         .containsExactlyInAnyOrder(expected.isEmpty() ? new String[0] : expected.split(", "));
   }
 
+  /** Each call fails, but would have copied every link in "d" to a new path in "d". */
+  @ParameterizedTest
+  @ValueSource(strings = {"mv -T", "link"})
+  void reportsUnknownReadsIfMovesMultiplyLinks(String program) throws Exception {
+    String command = "for name in 1 2 3 4; do ! " + program + " d d/$name; done";
+
+    assertThat(build.waitForObservations(build.launchCommand(command))).isEmpty();
+  }
+
+  @Test
+  void observesReadAfterMoveOfManyLinks() throws Exception {
+    build.createFiles("mkdir many; cd many; seq -f ../target%g 20000 | xargs ln -s -t .");
+
+    assertThat(build.describeCommand("mv many d/moved; ! cat d/moved/target7"))
+        .contains("ABSENT d/target7");
+  }
+
   static List<Arguments> listIndirectReads() {
     return List.of(
         arguments("ln -s d/f new; cat new; rm new", "FILE d/f"),
