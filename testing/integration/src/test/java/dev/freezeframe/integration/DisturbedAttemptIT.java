@@ -274,6 +274,48 @@ class DisturbedAttemptIT {
   }
 
   @Test
+  @KnownIssue("slow-polling-task-with-channel-never-finishes")
+  void slowlyPollingTaskWithAChannelFinishesUnderRepeatedPauses() throws InterruptedException {
+    String script =
+        """
+        if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; fi
+        (wait_for_gate end; : >done) &
+        until [ -e done ]; do sleep 15 & echo >>$PROBE/ready; wait $!; done
+        """;
+    workflow.addTask("test", probe.createCommand(script)).sendsTo("receiver");
+
+    assertFourthAttemptSurvivesPauses(3);
+  }
+
+  @Test
+  @KnownIssue("pause-expires-sleep-of-another-task")
+  void watchdogWhoseSleepAPauseHasShortenedChangesNoResult() throws InterruptedException {
+    String send = "python3 -c \"import freezeframe; freezeframe.connect().send('test', b'%s')\"";
+    String watchdog =
+        "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then echo >>$PROBE/ready; sleep 8; %s; fi; echo >>$PROBE/ended"
+            .formatted(send.formatted("truncated"));
+    workflow.addTask("watchdog", probe.createCommand(watchdog)).sendsTo("test");
+    workflow
+        .addTask("job", probe.createCommand("wait_for_gate end; " + send.formatted("complete")))
+        .sendsTo("test");
+    probe
+        .addPythonTask(
+            workflow,
+            "test",
+            """
+            open("result", "wb").write(freezeframe.connect().receive().payload)
+            """)
+        .outputs("result");
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
+
+    holdPause(run, Duration.ofSeconds(4));
+    probe.waitForLines("ended", 1);
+
+    assertDeadlineIsMet(run);
+  }
+
+  @Test
   void receiverWhoseSleepAPauseHasShortenedKeepsNoTimeout() throws InterruptedException {
     TestRun run = pauseSleepingReceiver();
     probe.waitForLines("called", 1);
