@@ -42,8 +42,6 @@ that list with the documents after the fixes. This was reading, except for the t
 
 ## Limits without a test
 
-- Before Linux 6.15, an alarm that expires after the resume can go unnoticed. The test machines have a later kernel.
-- An observed task can get `EINTR` from a signal that the worker does not track.
 - A machine that wakes after it was suspended and fenced can execute superseded processes briefly.
 
 ## Checkers

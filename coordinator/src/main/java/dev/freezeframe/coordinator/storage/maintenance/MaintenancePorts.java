@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 public interface MaintenancePorts {
   CompletableFuture<PinInventory> listPins(WorkerAddress worker);
 
-  /** Like {@link #listPins}, but the answer need not list other bundles than {@code bundleIds}. */
+  /** Like {@link #listPins}, but the answer need not list other bundles than {@code bundles}. */
   CompletableFuture<PinInventory> checkPins(WorkerAddress worker, List<Bundle> bundles);
 
   /**
