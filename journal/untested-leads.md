@@ -5,11 +5,20 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 ## Could lose data or give a wrong answer
 
+- Under `-k`, a test that needs the file of an earlier failed test is reported as failed, although `ctest` passes it.
+- Files that an earlier command has published stay when a later one finds mixed versions, so a nested `make` can keep them.
+- `download` and the build directory disagreed when independent edges wrote a file and a directory at one path.
+- Another sender's message, or the end of the stream, clears a poller's unconfirmed timeout. The simulator takes that flag from the product.
+- A new leader treats no worker as silent for its first 5 s, so it holds no receiver then.
+- Errors of write-back are checked for outputs and logs, but not for copies of inputs or intermediate files.
+- A rerun for hard links is listed as caused by a pause.
 - No AArch64 program has been paused.
 
 ## Could hang or refuse
 
 - The first start after an upgrade from a release without a reserve file may fail on a full disk.
+- A `receive` that is held for a disturbed attempt may hang on a cycle of channels.
+- A Ctrl-C within 5 ms of a session's first `continue` once did not pause the run.
 - Memory has no complete budget for inbound channels on a worker.
 - A signal from outside an observed task, or the exit signal of a raw `clone`, may fail one of its calls with `EINTR` unnoticed.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.
