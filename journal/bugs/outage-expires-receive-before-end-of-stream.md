@@ -6,7 +6,5 @@
 - **Fix:** An attempt whose saved result has been uncommitted for a whole heartbeat interval sends the notice of a frozen sender.
 - **Rejected on paper:** Sending it from the exit on. An ordinary save of large outputs would rerun every receiver that may read a clock.
 - **Test:** `UpstreamRerunTest#receiveOutlastsTheDelayedCommitOfItsSenderAndThenExpiresOnlyIfThatFailed`
-- **Cost:** A model tester showed that a coordinator stall of 6 s, in which a sender exits, now reruns a waiting receiver that may read a clock, even if
-  its `receive` has no timeout. The result is right, so the fix stays.
-- **Left to try:** A second kind of notice, which counts as a delay only once it has kept a timeout from expiring.
+- **Cost:** [short-coordinator-stall-reruns-receiver](short-coordinator-stall-reruns-receiver.md)
 - **Not covered:** A timeout that ends in the first 2 s. A save that is slow without a fault counts as the sender's own time.

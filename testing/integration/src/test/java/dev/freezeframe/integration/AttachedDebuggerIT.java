@@ -2,6 +2,7 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -48,16 +49,60 @@ class AttachedDebuggerIT {
             open("outcome", "w").write(outcome)
             """)
         .outputs("outcome");
+
+    assertThat(runWithDebuggerOn("sender", probe, workflow)).isEqualTo("complete");
+  }
+
+  @Test
+  @KnownIssue("debugger-on-dependency-expires-receive")
+  void receiveDoesNotTimeOutWhileADebuggerStopsADependencyOfItsSender() {
+    TaskProbe probe = cluster.createProbe();
+    TestWorkflow workflow = cluster.createWorkflow();
+    probe
+        .addPythonTask(
+            workflow,
+            "producer",
+            """
+            append_line("producer.pid", os.getpid())
+            wait_for_gate("resumed")
+            open("table", "w").close()
+            """)
+        .outputs("table");
+    workflow.addTask("sender", "true").inputs("table").sendsTo("receiver");
+    probe
+        .addPythonTask(
+            workflow,
+            "receiver",
+            """
+            task = freezeframe.connect()
+            outcome = "complete"
+            write_heartbeat()
+            wait_for_gate("resumed")
+            try:
+                task.receive(timeout=6)
+            except TimeoutError:
+                outcome = "truncated"
+            open("outcome", "w").write(outcome)
+            """)
+        .outputs("outcome");
+
+    assertThat(runWithDebuggerOn("producer", probe, workflow)).isEqualTo("complete");
+  }
+
+  /** Returns the receiver's outcome after a debugger has stopped {@code task} beyond a resume. */
+  private static String runWithDebuggerOn(String task, TaskProbe probe, TestWorkflow workflow) {
     TestRun run = workflow.submit();
     probe.waitForHeartbeats("receiver");
+    probe.waitForLines(task + ".pid", 1);
     run.pause();
     String command =
         probe.createCommand(
-            "gdb -batch -p $(cat $PROBE/sender.pid) -ex 'shell echo > $PROBE/attached;"
+            "gdb -batch -p $(cat $PROBE/"
+                + task
+                + ".pid) -ex 'shell echo > $PROBE/attached;"
                 + " . $PROBE/library.sh; wait_for_gate resumed; sleep 8'");
     var debugger =
-        CompletableFuture.runAsync(
-            () -> run.runCommand("exec", "sender", "--", "sh", "-c", command));
+        CompletableFuture.runAsync(() -> run.runCommand("exec", task, "--", "sh", "-c", command));
     probe.waitForLines("attached", 1);
 
     run.resume();
@@ -66,6 +111,6 @@ class AttachedDebuggerIT {
     probe.openGate("end");
 
     run.waitUntilSucceeded();
-    assertThat(run.readArtifact("outcome")).isEqualTo("complete");
+    return run.readArtifact("outcome");
   }
 }
