@@ -142,4 +142,40 @@ class NinjaNestedBuildsIT {
 
     assertThat(project.resolveOutput("object")).hasContent("local");
   }
+
+  @Test
+  @KnownIssue("single-output-make-keeps-override")
+  void nextBuildUndoesAnOverrideOfASingleOutput() throws IOException {
+    project.writeManifest("build object: sh ../source\n  c = %s\n".formatted(NESTED_BUILD));
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "object", "--env", "SUFFIX=-experiment");
+    project.resumeAndAttach(run);
+    assertThat(project.resolveOutput("object")).hasContent("local-experiment");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  @Test
+  @KnownIssue("advanced-object-hides-moved-fix")
+  void nextBuildFollowsASourceMovedAfterAnOverride() throws IOException {
+    project.writeManifest(
+        """
+        build library: sh ../source
+          c = %s; touch library
+        build product: sh library
+          c = cp object product; touch second
+        """
+            .formatted(NESTED_BUILD));
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "product", "--env", "NAME=value");
+    project.writeFile("replacement", "edited");
+    project.resumeAndAttach(run);
+    project.runScript("mv replacement source");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("product")).hasContent("edited");
+  }
 }

@@ -530,6 +530,21 @@ class NinjaSourceEditsIT {
     assertThat(source).hasContent("2027");
   }
 
+  @Test
+  @KnownIssue("patch-of-own-file-repeated")
+  void edgeThatExtractsOnceDoesNotPatchTwice() throws IOException {
+    project.writeManifest(
+        """
+        build stamp: sh
+          c = touch stamp; cd ..; test -e source || echo a > source; sed -i s/^/patched-/ source
+        """);
+    project.buildTargets();
+
+    var _ = project.runNinja("--rebuild");
+
+    assertThat(project.directory().resolve("source")).hasContent("patched-a");
+  }
+
   private Path buildPatchedSource() throws IOException {
     project.writeFile("version", "1");
     project.writeFile("prefix", "patched");
