@@ -56,8 +56,9 @@ final class CommittedState {
       restoredReplica.restoreSnapshot(takeSnapshot());
       restoredReplica.onCommitted(single);
       replica.onCommitted(single);
-      checkReplica("a replica that was restored before " + record.getKindCase(), restoredReplica);
       StateSnapshot snapshot = takeSnapshot();
+      checkReplica(
+          "a replica that was restored before " + record.getKindCase(), snapshot, restoredReplica);
       if (snapshot.cluster().getWorkersCount() < cluster.getWorkersCount()) {
         simulation.countEvent("workers removed");
       }
@@ -70,8 +71,7 @@ final class CommittedState {
     }
   }
 
-  void checkReplica(String description, Coordinator other) {
-    StateSnapshot expected = takeSnapshot();
+  static void checkReplica(String description, StateSnapshot expected, Coordinator other) {
     StateSnapshot actual = other.takeSnapshot();
     Property.REPLICAS_AGREE.check(
         actual.cluster().equals(expected.cluster()) && getRuns(actual).equals(getRuns(expected)),

@@ -1,5 +1,6 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.coordinator.state.StateSnapshot;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
@@ -8,6 +9,8 @@ import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -18,6 +21,7 @@ import java.util.stream.IntStream;
  */
 final class ProgressCheck {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration MAX_APPLY_DELAY = Duration.ofMillis(50);
   private static final int MAX_COMMAND_COUNT = 100;
 
   private final Simulation simulation;
@@ -36,10 +40,29 @@ final class ProgressCheck {
             .noneMatch(LogRecord::hasWorkerFenced),
         () -> "a worker was fenced after the last fault had ended");
     simulation.runFor(Duration.ofMillis(500));
+    checkReplicas();
+  }
 
+  /**
+   * Compares each replica with the current committed state at the same log index: behind the
+   * entries that its control thread has queued, and before any later one.
+   */
+  private void checkReplicas() {
+    StateSnapshot expected = simulation.state.takeSnapshot();
+    Set<String> uncheckedIds = new TreeSet<>();
     for (SimulatedCoordinator replica : simulation.getCoordinators()) {
-      simulation.state.checkReplica(replica.getId(), replica.getCoordinator());
+      uncheckedIds.add(replica.getId());
+      replica
+          .getProcess()
+          .execute(
+              () -> {
+                CommittedState.checkReplica(replica.getId(), expected, replica.getCoordinator());
+                uncheckedIds.remove(replica.getId());
+              });
     }
+    Property.REPLICAS_AGREE.check(
+        simulation.runUntil(uncheckedIds::isEmpty, MAX_APPLY_DELAY),
+        () -> uncheckedIds + " did not apply the committed entries within " + MAX_APPLY_DELAY);
   }
 
   void resumeAllRuns() {

@@ -49,6 +49,11 @@ final class RandomScenarioTest {
   }
 
   @Test
+  void replicasAgreeOnARecordThatCommitsJustBeforeTheLastCheck() {
+    assertThat(new RandomScenario(21_355, Interceptor.NONE).run()).isNotEmpty();
+  }
+
+  @Test
   void sameSeedGivesSameTrace() {
     assertThat(recordTrace(3)).isEqualTo(recordTrace(3)).isNotEqualTo(recordTrace(4));
   }
