@@ -19,8 +19,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - The first start after an upgrade from a release without a reserve file may fail on a full disk.
 - A `receive` that is held for a disturbed attempt may hang on a cycle of channels.
 - A Ctrl-C within 5 ms of a session's first `continue` once did not pause the run.
-- `RandomFaultsIT` failed once while other programs held the load above 90 on 32 cores. An election took 4 s, the leases of 5 s lapsed, and tasks that had not stopped
-  in time were killed. It reported 159 violations. The 20 that it printed are such reruns, which PRG-5 rules out. No script repeats it.
 - Memory has no complete budget for inbound channels on a worker.
 - A signal from outside an observed task, or the exit signal of a raw `clone`, may fail one of its calls with `EINTR` unnoticed.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.

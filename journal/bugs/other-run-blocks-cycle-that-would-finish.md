@@ -4,4 +4,4 @@
 - **How it showed:** A run of 30 s was still stuck after 12 minutes, because one short task of another run had needed its memory.
 - **Cause:** An early member, which would have ended by its `timeout`, was restarted. The late member then started first, and waited for it.
 - **Fix:** That attempt was undone.
-- **Test:** None beyond the expected failure of the other bug's test.
+- **Test:** `MemoryDeadlockTest#anotherRunDoesNotDeadlockACycleWhoseMembersRunInTurn`.

@@ -1,5 +1,7 @@
 package dev.freezeframe.integration;
 
+import dev.freezeframe.fixture.ClusterNode;
+import dev.freezeframe.fixture.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -78,6 +80,24 @@ class FailoverIT {
     run.runCommand("status").expectExitCode(5);
     probe.expectNoHeartbeats("running");
     cluster.start();
+
+    finishWithoutReruns();
+  }
+
+  /** A suspended worker stands for one that gets no CPU between the lapse and the watchdog. */
+  @Test
+  @KnownIssue("starved-worker-reruns-task-in-outage")
+  void outageRerunsNothingOnAStarvedWorker() throws Exception {
+    List<String> workerIds = cluster.listWorkers().stream().map(ClusterNode::id).toList();
+    cluster.listCoordinators().forEach(node -> cluster.killNode(node.id()));
+    workerIds.forEach(cluster::suspendNode);
+    try {
+      run.runCommand("status").expectExitCode(5);
+      probe.expectNoHeartbeats("running");
+    } finally {
+      workerIds.forEach(cluster::resumeNode);
+      cluster.start();
+    }
 
     finishWithoutReruns();
   }

@@ -15,8 +15,10 @@ import dev.freezeframe.protocol.MachineDrained;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** Two workers with 4 GiB each. */
@@ -269,6 +271,30 @@ final class MemoryDeadlockTest {
     scenario.simulation.runFor(Duration.ofSeconds(60));
 
     assertThat(other.getHeader().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
+  }
+
+  @Test
+  void anotherRunDoesNotDeadlockACycleWhoseMembersRunInTurn() {
+    String workerId = List.copyOf(scenario.simulation.getWorkers()).getFirst().getId();
+    addTask(0, computeFor(2));
+    Request receive = new Request.Receive(1, OptionalLong.of(Duration.ofSeconds(25).toNanos()));
+    TaskPlan.Builder client =
+        addTask(3, CONNECT, sendTo(2), new Instruction.Call(receive)).addReceivers(2);
+    TaskPlan.Builder solver = addTask(3, CONNECT, DRAIN).addDependencies(0);
+    addTask(0, CONNECT).addDependencies(2).addReceivers(1);
+    Scenario other = scenario.createAnotherRun();
+    TaskPlan.Builder build = other.addTask();
+    build.getRequirementsBuilder().setMemoryBytes(3L << 30);
+    for (TaskPlan.Builder task : List.of(client, solver, build)) {
+      task.getRequirementsBuilder().putLabels(SimulatedWorker.ID_LABEL, workerId);
+    }
+    scenario.startRun();
+    scenario.waitUntil(() -> scenario.getTask(0).getPhase() == TaskState.Phase.SUCCEEDED);
+
+    other.startRun();
+
+    assertThat(scenario.finishRun()).containsOnly(1);
+    assertThat(other.finishRun()).containsOnly(1);
   }
 
   private void finishFirstTaskAndDrain(List<SimulatedWorker> workers) {
