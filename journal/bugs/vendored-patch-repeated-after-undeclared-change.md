@@ -1,4 +1,4 @@
-# A changed undeclared input repeats the patch of a vendored source (open)
+# A changed undeclared input repeats the patch of a vendored source
 
 - **Found by** a model, with random comparisons with `ninja`. It is what remains of [edit-of-vendored-source-repeats-patch](edit-of-vendored-source-repeats-patch.md).
 - **How it shows:** The patch is applied twice and the build succeeds, or the patch refuses and fails until the source is restored.
@@ -15,5 +15,11 @@
   Five further rules made six of their scripts pass, but none covers the next case: an execution cannot be undone by path once the user or Git has changed a part of its effects. The last one has no fix, even in a version that only refuses.
 - **Failed attempt: own files.** The reversion missed an edge that patches what it has extracted itself, or that also compiles. Covering those made an edit in a nested CMake build cost two runs and a full rebuild,
   and dropped the earlier entries of a history file.
-- **Fix left to try:** Give only the task the originals, in its own layer, and publish its result as usual. That writes no old content, but still needs a rule for edited files and for commits.
-- **Test:** `NinjaSourceEditsIT#changedUndeclaredInputDoesNotPatchAVendoredSourceTwice`, expected to fail.
+- **Rejected, not built:** Giving only the task the originals. It has no original for an edited file or for one that the edge has created, and a patch that a marker file guards would leave the task with unpatched sources.
+- **Fix:** The calls do not tell a patch from a formatter or a counter, but the content does: a repeated patch inserts text directly beside an identical copy (`DuplicatedText`). If an edge that `ninja` would not
+  have run has done so, `RepeatedPatches` refuses the whole run before anything is written or recorded. It needs no stored original, so it also covers released records, edited files and unobservable edges.
+  Writing the ancestors' results would date them after the edge's output, and the next build would then take the edge for one that `ninja` runs.
+- **Cost:** The work of a refused run is lost, except for cached compiles. A generator whose only change is a duplicated line is refused too, until its output is deleted.
+- **Remains:** [changed-patch-applied-over-earlier-one](changed-patch-applied-over-earlier-one.md).
+- **Tests:** `NinjaSourceEditsIT#changedUndeclaredInputDoesNotPatchAVendoredSourceTwice`, `#refusedRunWritesNothingAndTheRestoredSourceIsPatchedOnce`,
+  `#refusedRebuildLeavesTheBuildUpToDateUntilTheOutputIsDeleted`, `#countersLogsAndGeneratorsChangeTheirOwnResults` and `DuplicatedTextTest`.

@@ -261,19 +261,22 @@ public final class SourceGuard {
   }
 
   private boolean wouldNinjaRunAny(List<Write> writes) throws IOException {
-    if (changedEdges == null) {
-      changedEdges = declaredChanges.findChangedEdges(results);
-    }
     for (Write write : writes) {
-      if (changedEdges.contains(write.getWriter())
-          || TouchedInputs.isTouchedAfter(
-              graph,
-              graph.findProducer(write.getWriter()).orElseThrow(),
-              Path.of(write.output().getPath()))) {
+      if (wouldNinjaRun(write.getWriter(), write.output().getPath())) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code ninja} would have run the task {@code writer} on {@code path} too. */
+  boolean wouldNinjaRun(String writer, String path) throws IOException {
+    if (changedEdges == null) {
+      changedEdges = declaredChanges.findChangedEdges(results);
+    }
+    return changedEdges.contains(writer)
+        || TouchedInputs.isTouchedAfter(
+            graph, graph.findProducer(writer).orElseThrow(), Path.of(path));
   }
 
   /**

@@ -22,6 +22,7 @@ import dev.freezeframe.ninja.result.FinalFiles;
 import dev.freezeframe.ninja.result.HostDigestPrefetcher;
 import dev.freezeframe.ninja.result.NinjaLog;
 import dev.freezeframe.ninja.result.OutputPublisher;
+import dev.freezeframe.ninja.result.RepeatedPatches;
 import dev.freezeframe.ninja.result.ResultRecorder;
 import dev.freezeframe.ninja.result.SourceGuard;
 import dev.freezeframe.ninja.result.StagedResult;
@@ -291,8 +292,13 @@ public final class NinjaBuild {
     TreeView submittedFiles = earlier.createSubmittedView();
     MixedVersions mixed =
         earlier.findMixedVersions(client, downloader.listResults(), submittedFiles);
-    OutputPublisher publisher =
-        earlier.createPublisher(client, run, downloader, mixed, submittedFiles);
+    OutputPublisher publisher;
+    try {
+      publisher = earlier.createPublisher(client, run, downloader, mixed, submittedFiles);
+    } catch (RepeatedPatches.RefusedRunException _) {
+      // If this command runs the edges again, it reports that itself.
+      return;
+    }
     if (!publisher.hasConflicts()) {
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
       earlier.publishResults(publisher, downloader, mixed, submittedFiles, () -> {});
@@ -319,7 +325,14 @@ public final class NinjaBuild {
     }
     MixedVersions mixed = findMixedVersions(client, downloader.listResults(), submittedFiles);
     mixedNames = mixed.names();
-    OutputPublisher publisher = createPublisher(client, run, downloader, mixed, submittedFiles);
+    OutputPublisher publisher;
+    try {
+      publisher = createPublisher(client, run, downloader, mixed, submittedFiles);
+    } catch (RepeatedPatches.RefusedRunException e) {
+      submission = submission.toBuilder().clearPending().build();
+      saveState();
+      throw e;
+    }
     publishResults(publisher, downloader, mixed, submittedFiles, hostDigests::awaitPrefetches);
     checkManifestCurrent(status);
     if (status.state() == RunState.SUCCEEDED) {
@@ -444,10 +457,11 @@ public final class NinjaBuild {
       publisher.assumeEarlierPublication();
     }
     List<StagedResult> results = mixed.selectPublishableResults(downloader.listResults());
-    publisher.selectChanges(
-        results,
-        downloader.getSourceOverrides(),
-        new SourceGuard(graph, readFinalDyndepFiles(results), history, view, digests, results));
+    SourceGuard guard =
+        new SourceGuard(graph, readFinalDyndepFiles(results), history, view, digests, results);
+    publisher.selectChanges(results, downloader.getSourceOverrides(), guard);
+    new RepeatedPatches(graph, history, view, guard, results)
+        .checkResults(publisher, stateDirectory.getPath());
     return publisher;
   }
 

@@ -432,7 +432,6 @@ class NinjaSourceEditsIT {
   }
 
   @Test
-  @KnownIssue("unobservable-patch-repeated")
   void unobservablePatchIsAppliedOnce() throws IOException {
     project.writeManifest(
         """
@@ -450,7 +449,6 @@ class NinjaSourceEditsIT {
   }
 
   @Test
-  @KnownIssue("vendored-patch-repeated-after-undeclared-change")
   void changedUndeclaredInputDoesNotPatchAVendoredSourceTwice() throws IOException {
     Path source = project.writeFile("source", "a");
     project.writeFile("undeclared", "1");
@@ -531,7 +529,6 @@ class NinjaSourceEditsIT {
   }
 
   @Test
-  @KnownIssue("patch-of-own-file-repeated")
   void edgeThatExtractsOnceDoesNotPatchTwice() throws IOException {
     project.writeManifest(
         """
@@ -543,6 +540,90 @@ class NinjaSourceEditsIT {
     var _ = project.runNinja("--rebuild");
 
     assertThat(project.directory().resolve("source")).hasContent("patched-a");
+  }
+
+  @Test
+  void refusedRunWritesNothingAndTheRestoredSourceIsPatchedOnce() throws IOException {
+    Path source = buildVendoredSource("a\nend\nb\n", "sed -i '/a/a inserted' ../source");
+    project.writeFile("script", "sed -i -e '/a/a inserted' -e s/b/changed/ ../source");
+
+    expectConflict(source);
+    expectConflict(source);
+
+    assertThat(source).hasContent("a\ninserted\nend\nb");
+    assertThat(project.resolveOutput("product")).hasContent("a\ninserted\nend\nb");
+    project.writeFile("source", "a\nend\nb\n");
+    project.buildTargets();
+    assertThat(project.resolveOutput("product")).hasContent("a\ninserted\nend\nchanged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sed -i '1i // header' ../source", "echo '#define A' >> ../source"})
+  void refusedRebuildLeavesTheBuildUpToDateUntilTheOutputIsDeleted(String script)
+      throws IOException {
+    Path source = buildVendoredSource("a\n", script);
+    String patched = Files.readString(source);
+
+    assertThat(project.runNinja("--rebuild").expectExitCode(1).stderr())
+        .contains(source + " by the edge patched");
+
+    assertThat(project.buildTargets()).isEmpty();
+    assertThat(source).content().isEqualTo(patched);
+    Files.delete(project.resolveOutput("patched"));
+    project.buildTargets();
+    assertThat(Files.readAllLines(source)).hasSize(3);
+  }
+
+  @Test
+  void countersLogsAndGeneratorsChangeTheirOwnResults() throws IOException {
+    project.writeFile("counter", "10\n");
+    project.writeFile("log", "header\n");
+    project.writeFile("template", "line\nend\n");
+    project.writeFile("copy", "");
+    Path source =
+        buildVendoredSource(
+            "version 0\n",
+            """
+            cd ..
+            n=$(cat counter); echo $((n * 10)) > counter
+            echo built >> log
+            sed -i "s/version .*/version $n/" source
+            cmp -s template copy || cp template copy
+            """);
+    project.writeFile("template", "line\nline\nend\n");
+
+    project.buildTargets();
+
+    assertThat(source).hasContent("version 100");
+    assertThat(project.directory().resolve("counter")).hasContent("1000");
+    assertThat(project.directory().resolve("log")).hasContent("header\nbuilt\nbuilt");
+    assertThat(project.directory().resolve("copy")).hasContent("line\nline\nend");
+  }
+
+  @Test
+  @KnownIssue("changed-patch-applied-over-earlier-one")
+  void changedPatchIsNotAppliedOverItsEarlierVersion() throws IOException {
+    Path source = buildVendoredSource("a\n", "sed -i s/^/first-/ ../source");
+    project.writeFile("script", "sed -i s/^/second-/ ../source");
+
+    var _ = project.runNinja();
+
+    assertThat(Files.readString(source)).isIn("first-a\n", "second-a\n");
+  }
+
+  /** The edge does not declare {@code script}. */
+  private Path buildVendoredSource(String content, String script) throws IOException {
+    Path source = project.writeFile("source", content);
+    project.writeFile("script", script);
+    project.writeManifest(
+        """
+        build patched: sh
+          c = sh ../script && touch patched
+        build product: sh patched
+          c = cp ../source product
+        """);
+    project.buildTargets();
+    return source;
   }
 
   private Path buildPatchedSource() throws IOException {
