@@ -87,6 +87,26 @@ class FullWorkerIT {
     }
   }
 
+  /** The first two releases kept no reserve. */
+  @Test
+  void workerWithoutAStartupReserveStartsOnAFullDisk() throws IOException {
+    try (TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2).start();
+        FaultyDisk disk = mountDisk(cluster)) {
+      TestRun run = submitLinkTask(cluster);
+      run.waitUntilSucceeded();
+      cluster.killNode(FULL_WORKER);
+      CommandRunner.forProgram("sh", "-ec")
+          .run("cd \"$0\"; rm -r startup-*; rm -rf attempts/*", disk.getMountPoint())
+          .expectSuccess();
+      disk.fillFreeSpace();
+
+      cluster.start();
+
+      cluster.killNode("worker-2");
+      assertThat(run.readArtifact("app").lines()).hasSize(100_000);
+    }
+  }
+
   /** The free space exceeds half the headroom, but no pin succeeds before the log is rewritten. */
   @Test
   void workerWithoutSpaceToRewriteItsPinLogCountsAsLowOnSpace() throws IOException {

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node confirms after a failed fsync survives the loss of its page cache. */
 class NodeDiskFaultIT {
@@ -110,6 +112,73 @@ class NodeDiskFaultIT {
       run.waitUntilSucceeded();
       for (String task : TASKS) {
         assertThat(run.readArtifact(task).equals("y\n".repeat(2_000_000))).as(task).isTrue();
+      }
+    }
+  }
+
+  /** The file is deleted before the task ends, so only its file system can report the error. */
+  @ParameterizedTest
+  @ValueSource(strings = {"namespaces", "none"})
+  void resultOfAnIntermediateFileWhoseWritebackHasFailedIsNotSaved(String sandboxMode)
+      throws IOException {
+    Path configFile = cluster.getDirectory().resolve(WORKER).resolve("node.properties");
+    Files.writeString(configFile, "sandbox=" + sandboxMode + "\n", StandardOpenOption.APPEND);
+    try (FaultyDisk disk = moveToFaultyDisk(WORKER)) {
+      disk.exposeUnwrittenBlocks();
+      TaskProbe probe = cluster.createProbe();
+      TestRun run =
+          submitOnEachWorker(
+              probe,
+              "wait_for_gate write; yes | head -c 4000000 > rows; touch %2$s/%1$s;"
+                  + " wait_for_gate end; tr -cd y < rows | wc -c > %1$s; rm rows");
+      disk.failWriteback();
+      probe.openGate("write");
+      waitUntil("the files are written", () -> TASKS.stream().allMatch(this::hasMarker));
+      disk.dropCachedPages();
+      disk.restoreWriteback();
+
+      probe.openGate("end");
+
+      run.waitUntilSucceeded();
+      for (String task : TASKS) {
+        assertThat(run.readArtifact(task)).as(task).isEqualTo("2000000\n");
+      }
+    }
+  }
+
+  @Test
+  void resultOfALayerWhoseWritebackHasFailedIsNotSaved() throws IOException {
+    try (FaultyDisk disk = moveToFaultyDisk(WORKER)) {
+      disk.exposeUnwrittenBlocks();
+      NinjaProject project = new NinjaProject(cluster);
+      String rows = "y\n".repeat(2_000_000);
+      project.writeFile("rows", rows);
+      project.writeManifest(
+          """
+          rule count
+            command = touch %1$s/$out; until [ -e %1$s/end ]; do sleep 0.1; done; tr -cd y < $in | wc -c > $out
+          build first: count ../rows
+          build second: count ../rows
+          """
+              .formatted(markerDirectory));
+      CompletableFuture<?> build = CompletableFuture.supplyAsync(project::buildTargets);
+      waitUntil("the edges have started", () -> TASKS.stream().allMatch(this::hasMarker));
+      Path layerFile;
+      try (Stream<Path> files = Files.walk(disk.getMountPoint().resolve("layers"))) {
+        layerFile = files.filter(file -> file.endsWith("rows")).findFirst().orElseThrow();
+      }
+      // The same content in new blocks, as if the layer had not been written back yet.
+      Files.writeString(layerFile, "");
+      disk.failWriteback();
+      Files.writeString(layerFile, rows);
+      disk.dropCachedPages();
+      disk.restoreWriteback();
+
+      Files.createFile(markerDirectory.resolve("end"));
+
+      build.join();
+      for (String task : TASKS) {
+        assertThat(project.resolveOutput(task)).hasContent("2000000");
       }
     }
   }

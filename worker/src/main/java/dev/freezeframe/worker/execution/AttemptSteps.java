@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -63,6 +64,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private boolean isSender;
   private boolean hasFailed;
   private boolean resultDescribesLog;
+  private OptionalLong initialWritebackErrorCount = OptionalLong.empty();
   private long launchNanos = System.nanoTime();
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
 
@@ -237,7 +239,21 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
   }
 
-  AttemptResult saveResult(Termination termination) throws InterruptedException {
+  /** The command may have read zeros from any unsynced file: an input, a layer, or its own. */
+  private Termination applyFailedWriteback(Termination termination) {
+    if (termination.getCause() == Termination.Cause.LOST
+        || termination.getCause() == Termination.Cause.DISTURBED
+        || termination.getDiskFull()
+        || initialWritebackErrorCount.isEmpty()
+        || launcher.countWritebackErrors() == initialWritebackErrorCount.getAsLong()) {
+      return termination;
+    }
+    return Terminations.createWorkerFailure(
+        "a write-back failed on the worker's disk, so the command may have read wrong data");
+  }
+
+  AttemptResult saveResult(Termination reported) throws InterruptedException {
+    Termination termination = applyFailedWriteback(reported);
     AttemptResult result =
         saveFiles(termination, CAUSES_WITH_OUTPUTS.contains(termination.getCause()));
     if (termination.getCause() != Termination.Cause.LOST) {
@@ -364,6 +380,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     AttemptSpecification fetched = storage.getLeader().getSpecification(attempt);
     isSender = fetched.getReceiverNamesCount() > 0;
 
+    long errorCount = launcher.estimateWritebackErrorCount();
+    initialWritebackErrorCount = OptionalLong.of(errorCount);
+    storage.getLayers().recordWritebackErrors(errorCount);
     workspace.prepareFiles(fetched);
     specification = fetched.toBuilder().clearInputs().clearWorkers().build();
   }

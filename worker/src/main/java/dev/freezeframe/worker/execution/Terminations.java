@@ -72,7 +72,7 @@ final class Terminations {
   }
 
   /** The leader bounds such retries. {@link DiskContention} bounds those for a full disk. */
-  private static Termination createWorkerFailure(String message) {
+  static Termination createWorkerFailure(String message) {
     return createFailure(Termination.Cause.LOST, message).toBuilder()
         .setWorkerFailed(!mentionsFullDisk(message))
         .build();

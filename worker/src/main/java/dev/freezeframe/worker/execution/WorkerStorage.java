@@ -192,6 +192,11 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     leader.reportUnreachableWorkers(client.listUnreachableWorkers());
   }
 
+  /** Returns whether the disk lacks the space or the inodes for an attempt to start. */
+  public boolean isDiskFull() {
+    return diskMonitor.measureFreeBytes() < DiskMonitor.MIN_START_BYTES;
+  }
+
   DiskMonitor getDiskMonitor() {
     return diskMonitor;
   }

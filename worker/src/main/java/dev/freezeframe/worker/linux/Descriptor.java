@@ -178,7 +178,12 @@ public final class Descriptor implements AutoCloseable {
 
   /** Syncs the whole file system, and ignores the write-back error that this reports. */
   public void acknowledgeWriteErrors() {
-    SystemCall.SYNCFS.tryInvoke(getNumber());
+    var _ = trySyncFileSystem();
+  }
+
+  /** Returns false if any write-back of the file system has failed since the previous call. */
+  public boolean trySyncFileSystem() {
+    return SystemCall.SYNCFS.tryInvoke(getNumber()) == 0;
   }
 
   /** Like {@link #startWriteback}, and also frees the pages that are clean. */

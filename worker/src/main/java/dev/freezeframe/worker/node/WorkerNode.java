@@ -73,7 +73,7 @@ public final class WorkerNode implements AutoCloseable {
     execution = ExecutionService.start(storage, launcher, channels, dataDirectory);
     // Only now, because the files of the previous incarnation may have filled the disk.
     storage.getStore().getSpace().evictBlobs(0);
-    launcher.probeOverlays();
+    probeOverlays();
     StartupReserve.reserveSpace(dataDirectory);
     storage.registerMethods(
         transport.getRpcServer(), () -> execution.getAttemptCount() >= Math.max(1, config.slots()));
@@ -82,6 +82,18 @@ public final class WorkerNode implements AutoCloseable {
     new ToolchainGuard(storage).registerMethods(transport.getRpcServer());
     new DebugService(execution::findSandbox, execution::recordExec, execution::holdSandbox)
         .registerMethods(transport.getRpcServer());
+  }
+
+  /** A worker on a full disk must serve and collect its blobs, so it assumes that overlays work. */
+  private void probeOverlays() throws IOException {
+    try {
+      launcher.probeOverlays();
+    } catch (IOException e) {
+      if (!storage.isDiskFull()) {
+        throw e;
+      }
+      LOGGER.warn("the disk is too full for a trial mount, so overlays are assumed to work");
+    }
   }
 
   /** Starts the local services and connects to the coordinators. The caller owns the transport. */

@@ -68,6 +68,7 @@ public final class LayerCache {
     /** The full copy beneath this layer, to which it holds a reference. */
     volatile @Nullable CacheEntry base;
 
+    boolean isWithdrawn;
     int referenceCount;
     long releaseTimeNanos;
 
@@ -111,6 +112,7 @@ public final class LayerCache {
   private final Map<Path, CacheEntry> entriesByDirectory = new HashMap<>();
 
   private long lastLayerNumber;
+  private long writebackErrorCount;
   private boolean evictionScheduled;
 
   /** Deletes the layers of the previous incarnation, which were never synced to disk. */
@@ -145,6 +147,14 @@ public final class LayerCache {
       releaseEntry(layer);
     }
     throw new IOException("another program keeps changing the layers in " + directory);
+  }
+
+  /** Withdraws every layer if {@code errorCount}, that of failed write-backs, has risen. */
+  public synchronized void recordWritebackErrors(long errorCount) {
+    if (errorCount > writebackErrorCount) {
+      writebackErrorCount = errorCount;
+      List.copyOf(layers.values()).forEach(this::withdrawEntry);
+    }
   }
 
   private CacheEntry acquireEntry(
@@ -185,11 +195,11 @@ public final class LayerCache {
     scheduleEviction();
   }
 
-  /** Keeps a referenced {@code layer} for its present users, under a key that no attempt names. */
+  /** Keeps {@code layer} for its present users, under a key that no attempt names. */
   private synchronized void withdrawEntry(CacheEntry layer) {
     layers.remove(layer.key);
     layer.key = ByteString.copyFromUtf8(layer.directory.toString());
-    layer.roots = List.of();
+    layer.isWithdrawn = true;
     layers.put(layer.key, layer);
   }
 
@@ -262,7 +272,9 @@ public final class LayerCache {
   private synchronized Optional<CacheEntry> acquireBase(CacheEntry layer, List<FileEntry> roots) {
     releaseBase(layer);
     for (CacheEntry base : layers.reversed().values()) {
-      if (base.complete != null && listPaths(base.roots).equals(listPaths(roots))) {
+      if (base.complete != null
+          && !base.isWithdrawn
+          && listPaths(base.roots).equals(listPaths(roots))) {
         base.referenceCount++;
         layer.base = base;
         return Optional.of(base);

@@ -38,6 +38,10 @@ public final class AttachedCommand implements Closeable {
     processes.listProcesses().forEach(ChildProcess::kill);
   }
 
+  int getPid() {
+    return processes.main().getPid();
+  }
+
   boolean isClosed() {
     return closed;
   }

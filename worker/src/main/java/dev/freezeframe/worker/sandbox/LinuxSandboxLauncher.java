@@ -37,6 +37,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   private final EventLoop logLoop;
   private final Supervisor supervisor;
   private final HandlerThreads handlerThreads;
+  private final WritebackMonitor writebackMonitor;
   private volatile boolean overlaysEnabled;
 
   private LinuxSandboxLauncher(LauncherOptions options, Deque<AutoCloseable> resources)
@@ -64,6 +65,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     logLoop = addResource(new EventLoop("task-logs", /* favored= */ false));
     supervisor = addResource(new Supervisor(spawner, tags, setupSpawner.usesNamespaces()));
     handlerThreads = new HandlerThreads(supervisor.getWatchdog().getKeeper());
+    writebackMonitor = addResource(new WritebackMonitor(dataDirectory, this::tryOpenOverlay));
   }
 
   /** Kills every process that an earlier launcher of the data directory left, and starts anew. */
@@ -87,18 +89,38 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
 
   @Override
   public void probeOverlays() throws IOException {
-    if (!setupSpawner.usesNamespaces()) {
+    overlaysEnabled = setupSpawner.usesNamespaces();
+    if (!overlaysEnabled) {
       return;
     }
     try {
-      probe.checkOverlay(setupSpawner);
-      overlaysEnabled = true;
+      writebackMonitor.setOverlay(probe.openOverlay(setupSpawner));
     } catch (IOException e) {
       if (!SandboxProbe.isRefusal(e)) {
         throw createInconclusiveProbeException("overlay mounts", e);
       }
+      overlaysEnabled = false;
       LOGGER.warn("This worker cannot mount overlays, which Ninja builds need. {}", e.getMessage());
     }
+  }
+
+  private Optional<Descriptor> tryOpenOverlay() {
+    try {
+      return overlaysEnabled ? probe.openOverlay(setupSpawner) : Optional.empty();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot mount an overlay to detect failed write-backs: {}", e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public long countWritebackErrors() {
+    return writebackMonitor.countErrors();
+  }
+
+  @Override
+  public long estimateWritebackErrorCount() {
+    return overlaysEnabled ? writebackMonitor.countErrors() : writebackMonitor.getErrorCount();
   }
 
   @Override

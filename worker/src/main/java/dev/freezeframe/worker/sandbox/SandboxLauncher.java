@@ -21,9 +21,18 @@ public interface SandboxLauncher extends AutoCloseable {
   /**
    * Enables overlays unless the kernel refuses a trial mount, which needs a little disk space.
    *
-   * @throws IOException if the trial fails for any other reason
+   * @throws IOException if the trial fails for any other reason, which leaves overlays enabled
    */
   void probeOverlays() throws IOException;
+
+  /**
+   * Returns a number that has risen if a write-back on the file system of the data directory has
+   * failed since an earlier call. Without overlays, this syncs that file system.
+   */
+  long countWritebackErrors();
+
+  /** Returns a lower bound of {@link #countWritebackErrors} that is exact with overlays. */
+  long estimateWritebackErrorCount();
 
   /** Returns the absolute path at which a task sees {@code directory}. */
   Path getTaskPath(ExposedDirectory directory);

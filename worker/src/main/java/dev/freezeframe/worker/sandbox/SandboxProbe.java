@@ -31,8 +31,11 @@ final class SandboxProbe {
     runCommand(spawner, createSpecification("true", List.of()));
   }
 
-  /** Throws an exception with the cause if {@code spawner} cannot mount a writable overlay. */
-  void checkOverlay(SetupSpawner spawner) throws IOException {
+  /**
+   * Returns a directory of a new volatile overlay, which no namespace has mounted any more. Throws
+   * an exception with the cause if {@code spawner} cannot mount a writable one.
+   */
+  Optional<Descriptor> openOverlay(SetupSpawner spawner) throws IOException {
     // The kernel leaves directories with mode 0 in an overlay's work directory.
     SandboxSpecification cleanup =
         createSpecification("chmod -R u+rwx . && rm -rf lower upper work", List.of());
@@ -42,15 +45,15 @@ final class SandboxProbe {
             Files.createDirectories(directory.resolve("upper")),
             Files.createDirectories(directory.resolve("work")),
             MountPlanner.SANDBOX_ROOT);
-    SandboxSpecification trial = createSpecification(": >file", List.of(overlay));
+    SandboxSpecification trial = createSpecification(": >file && read -r line", List.of(overlay));
     try {
-      runCommand(spawner, trial);
+      return openWorkingDirectory(spawner, trial);
     } catch (IOException e) {
       if (!ErrnoException.isCauseOf(e, ErrnoException::isIoError)) {
         throw e;
       }
       // See MountPlanner.recoverFromFailure.
-      runCommand(spawner, trial);
+      return openWorkingDirectory(spawner, trial);
     } finally {
       runCommand(spawner, cleanup);
     }
@@ -85,21 +88,59 @@ final class SandboxProbe {
   private void runCommand(SetupSpawner spawner, SandboxSpecification specification)
       throws IOException {
     try (var output = Descriptor.createMemoryFile("probe-output", "");
-        var command =
-            new CommandAttacher(spawner, Optional.empty(), tags, specification)
-                .startCommand(
-                    Optional.empty(),
-                    specification.command(),
-                    new StandardStreams(output, output, output),
-                    Optional.empty())) {
-      WaitStatus status = command.waitForExit(PROBE_TIMEOUT);
-      if (!status.isSuccess()) {
-        throw new IOException(
-            "a trial command exited with code "
-                + status.getExitCode()
-                + ": "
-                + new ReadBuffer().readText(output, 0).strip());
+        var command = startCommand(spawner, specification, output, output)) {
+      waitForSuccess(command, output);
+    }
+  }
+
+  /** Runs a command that waits for a line of input, and returns its working directory. */
+  private Optional<Descriptor> openWorkingDirectory(
+      SetupSpawner spawner, SandboxSpecification specification) throws IOException {
+    try (var input = Descriptor.createPipe();
+        var output = Descriptor.createMemoryFile("probe-output", "");
+        var command = startCommand(spawner, specification, input.readEnd(), output)) {
+      Optional<Descriptor> workingDirectory =
+          tryOpenDirectory(Path.of("/proc/" + command.getPid() + "/cwd"));
+      try {
+        input.writeEnd().writeFully(new byte[] {'\n'});
+        waitForSuccess(command, output);
+        return workingDirectory;
+      } catch (IOException e) {
+        workingDirectory.ifPresent(Descriptor::close);
+        throw e;
       }
+    }
+  }
+
+  private static Optional<Descriptor> tryOpenDirectory(Path path) {
+    try {
+      return Optional.of(Descriptor.openFile(path, Descriptor.Access.READ));
+    } catch (ErrnoException _) {
+      // The process has failed, or forbids inspection.
+      return Optional.empty();
+    }
+  }
+
+  private AttachedCommand startCommand(
+      SetupSpawner spawner, SandboxSpecification specification, Descriptor input, Descriptor output)
+      throws IOException {
+    return new CommandAttacher(spawner, Optional.empty(), tags, specification)
+        .startCommand(
+            Optional.empty(),
+            specification.command(),
+            new StandardStreams(input, output, output),
+            Optional.empty());
+  }
+
+  private static void waitForSuccess(AttachedCommand command, Descriptor output)
+      throws IOException {
+    WaitStatus status = command.waitForExit(PROBE_TIMEOUT);
+    if (!status.isSuccess()) {
+      throw new IOException(
+          "a trial command exited with code "
+              + status.getExitCode()
+              + ": "
+              + new ReadBuffer().readText(output, 0).strip());
     }
   }
 
