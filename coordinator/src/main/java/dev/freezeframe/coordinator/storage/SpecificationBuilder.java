@@ -48,6 +48,9 @@ final class SpecificationBuilder {
                 .anyMatch(
                     earlier -> earlier.getResult().getTermination().getDisturbedByObservation()))
         .setFollowsRepeatedDisturbances(countDisturbedAttempts(task) >= REPEATED_DISTURBANCE_COUNT)
+        .setMayPrecedeReceiver(
+            plan.getReceiversCount() > 0
+                || (graph.hasChannels() && graph.getDependentCount(task) > 0))
         .setObservesHostFiles(plan.getCacheable())
         .setCommand(override.hasCommand() ? override.getCommand() : plan.getCommand())
         .putAllEnvironment(plan.getEnvironmentMap())

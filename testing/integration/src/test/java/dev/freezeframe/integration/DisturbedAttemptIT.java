@@ -274,38 +274,102 @@ class DisturbedAttemptIT {
   }
 
   @Test
-  @KnownIssue("slow-polling-task-with-channel-never-finishes")
   void slowlyPollingTaskWithAChannelFinishesUnderRepeatedPauses() throws InterruptedException {
+    assertSlowlyPollingTaskFinishes("sleep 15");
+  }
+
+  @Test
+  @KnownIssue("slow-polling-task-with-channel-never-finishes")
+  void taskWithAChannelThatPollsWithUsleepFinishesUnderRepeatedPauses()
+      throws InterruptedException {
+    assertSlowlyPollingTaskFinishes("./usleep 15000");
+  }
+
+  private void assertSlowlyPollingTaskFinishes(String sleepCommand) throws InterruptedException {
     String script =
         """
         if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; fi
         (wait_for_gate end; : >done) &
-        until [ -e done ]; do sleep 15 & echo >>$PROBE/ready; wait $!; done
+        until [ -e done ]; do %s & echo >>$PROBE/ready; wait $!; done
         """;
-    workflow.addTask("test", probe.createCommand(script)).sendsTo("receiver");
+    addTaskWithUsleep("test", script.formatted(sleepCommand)).sendsTo("receiver");
 
     assertFourthAttemptSurvivesPauses(3);
   }
 
   @Test
-  @KnownIssue("pause-expires-sleep-of-another-task")
-  void watchdogWhoseSleepAPauseHasShortenedChangesNoResult() throws InterruptedException {
-    String send = "python3 -c \"import freezeframe; freezeframe.connect().send('test', b'%s')\"";
-    String watchdog =
-        "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then echo >>$PROBE/ready; sleep 8; %s; fi; echo >>$PROBE/ended"
-            .formatted(send.formatted("truncated"));
+  void pausesShortenNoLoopOfSleepsInTheFourthAttemptOfATaskWithAChannel()
+      throws InterruptedException {
+    assertFourthAttemptKeepsItsSleeps("sleep 1.5");
+  }
+
+  @Test
+  @KnownIssue("fourth-attempt-with-channel-keeps-changed-result")
+  void pausesShortenNoLoopOfUsleepsInTheFourthAttemptOfATaskWithAChannel()
+      throws InterruptedException {
+    assertFourthAttemptKeepsItsSleeps("./usleep 1500");
+  }
+
+  /** The loop gives its job 12 s, and the job needs 1 s after the last pause. */
+  private void assertFourthAttemptKeepsItsSleeps(String sleepCommand) throws InterruptedException {
+    String script =
+        """
+        if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; fi
+        (wait_for_gate end; sleep 1; : >done) & echo >>$PROBE/ready
+        for index in 1 2 3 4 5 6 7 8; do [ -e done ] || %s; done
+        if [ -e done ]; then printf complete; else printf truncated; fi >result
+        wait
+        """;
+    addTaskWithUsleep("test", script.formatted(sleepCommand)).sendsTo("receiver").outputs("result");
+    workflow.addTask("receiver", "true");
+    TestRun run = workflow.submit();
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      pauseAndResume(run, attempt);
+    }
+    probe.waitForLines("ready", 4);
+
+    for (int index = 0; index < 9; index++) {
+      holdPause(run, Duration.ofMillis(1600));
+      Thread.sleep(Duration.ofMillis(100));
+    }
+
+    assertDeadlineIsMet(run);
+  }
+
+  @Test
+  void pauseDoesNotShortenTheSleepOfAWatchdog() throws InterruptedException {
+    String watchdog = "sleep 12 & echo >>$PROBE/ready; wait; " + createSendCommand("truncated");
     workflow.addTask("watchdog", probe.createCommand(watchdog)).sendsTo("test");
-    workflow
-        .addTask("job", probe.createCommand("wait_for_gate end; " + send.formatted("complete")))
-        .sendsTo("test");
-    probe
-        .addPythonTask(
-            workflow,
-            "test",
-            """
-            open("result", "wb").write(freezeframe.connect().receive().payload)
-            """)
-        .outputs("result");
+    addJobAndReceiver("None");
+
+    assertJobPrecedesSleepOf("watchdog");
+  }
+
+  @Test
+  void pauseDoesNotShortenTheSleepOfAReceiversDependency() throws InterruptedException {
+    probe.addPythonTask(workflow, "timer", "append_line('ready', ''); time.sleep(12)");
+    addJobAndReceiver("0.1").needs("timer");
+
+    assertJobPrecedesSleepOf("timer");
+  }
+
+  private void assertJobPrecedesSleepOf(String taskId) throws InterruptedException {
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
+
+    holdPause(run, Duration.ofSeconds(12));
+
+    assertDeadlineIsMet(run);
+    assertThat(probe.listStartedAttempts(taskId)).containsExactly(1);
+  }
+
+  @Test
+  void watchdogWhoseSleepAPauseHasShortenedChangesNoResult() throws InterruptedException {
+    String watchdog =
+        "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then ./usleep 8000 & echo >>$PROBE/ready; wait; %s; fi; echo >>$PROBE/ended"
+            .formatted(createSendCommand("truncated"));
+    addTaskWithUsleep("watchdog", watchdog).sendsTo("test");
+    addJobAndReceiver("None");
     TestRun run = workflow.submit();
     probe.waitForLines("ready", 1);
 
@@ -313,6 +377,35 @@ class DisturbedAttemptIT {
     probe.waitForLines("ended", 1);
 
     assertDeadlineIsMet(run);
+  }
+
+  /** The job sends 2 s after the gate {@code end} opens. The result is the first message. */
+  private TestWorkflow.TaskBuilder addJobAndReceiver(String timeoutExpression) {
+    String job = "wait_for_gate end; sleep 2; " + createSendCommand("complete");
+    workflow.addTask("job", probe.createCommand(job)).sendsTo("test");
+    String receiver = "open('result', 'wb').write(freezeframe.connect().receive(%s).payload)";
+    return probe
+        .addPythonTask(workflow, "test", receiver.formatted(timeoutExpression))
+        .outputs("result");
+  }
+
+  private static String createSendCommand(String payload) {
+    return "python3 -c \"import freezeframe; freezeframe.connect().send('test', b'%s')\""
+        .formatted(payload);
+  }
+
+  /** The worker cannot extend {@code ./usleep MILLISECONDS}, whose call reports no remainder. */
+  private TestWorkflow.TaskBuilder addTaskWithUsleep(String taskId, String script) {
+    workflow.writeSource(
+        "usleep.c",
+        """
+        #include <stdlib.h>
+        #include <unistd.h>
+        int main(int count, char **words) { return usleep(1000 * atoi(words[1])); }
+        """);
+    return workflow
+        .addTask(taskId, probe.createCommand("cc usleep.c -o usleep; " + script))
+        .inputs("usleep.c");
   }
 
   @Test

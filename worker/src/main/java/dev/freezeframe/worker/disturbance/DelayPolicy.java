@@ -11,10 +11,25 @@ package dev.freezeframe.worker.disturbance;
  *     sleeps, a sleep before a receive's timeout, and a call whose descriptor another thread can
  *     have replaced. A task that cannot defer pauses finishes only if its later attempts do not
  *     count them.
+ * @param mayPrecedeReceiver whether a receiver can wait for its messages or its end, so that any of
+ *     its sleeps can serve as the timeout of other tasks
  */
-public record DelayPolicy(boolean isObserved, boolean countsShortStops, boolean countsSuspicions) {
-  /** Counts suspicions. */
+public record DelayPolicy(
+    boolean isObserved,
+    boolean countsShortStops,
+    boolean countsSuspicions,
+    boolean mayPrecedeReceiver) {
+  /** Counts suspicions, and precedes no receiver. */
   public DelayPolicy(boolean isObserved, boolean countsShortStops) {
-    this(isObserved, countsShortStops, /* countsSuspicions= */ true);
+    this(
+        isObserved,
+        countsShortStops,
+        /* countsSuspicions= */ true,
+        /* mayPrecedeReceiver= */ false);
+  }
+
+  /** Returns whether a shortened sleep could change a result that no other rule discards. */
+  boolean extendsSleeps() {
+    return mayPrecedeReceiver || !countsSuspicions;
   }
 }

@@ -4,12 +4,14 @@ import dev.freezeframe.worker.disturbance.KernelTimers.Timer;
 import dev.freezeframe.worker.disturbance.KernelTimers.TimerKind;
 import dev.freezeframe.worker.disturbance.StopObservers.Observer;
 import dev.freezeframe.worker.linux.ErrnoException;
+import dev.freezeframe.worker.tracer.ThawPolicy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -26,11 +28,13 @@ import java.util.function.Predicate;
  *   <li>a kernel timer has counted a delay and then expired ({@link AdvancedTimers}, {@link
  *       Alarms}, {@link AlarmExits});
  *   <li>a lone sleep has done so, and a later {@code receive} times out ({@link
- *       #findLoneSleepExpiry});
+ *       #findLoneSleepExpiry}), or the command may precede a receiver;
  *   <li>stalls exceed the tolerance in total, and a timeout can have expired in them ({@link
  *       StallTimeouts});
  *   <li>it fails, and a process that can read a clock was found during a shorter delay.
  * </ul>
+ *
+ * <p>A sleep that the tracer has extended by a stop ({@link #planThaw}) has not counted it.
  */
 public final class DisturbanceDetector {
   /** A saturated machine can delay a task for this long. See journal/frozen-time.md. */
@@ -114,6 +118,12 @@ public final class DisturbanceDetector {
   private Optional<String> message = Optional.empty();
   private boolean mayHang;
 
+  /** Whether the latest search for clock readers in a stop has found none. */
+  private boolean isClockFree;
+
+  /** Whether the latest sample of a stop has found a timer whose early expiry can go unnoticed. */
+  private boolean hasToleratedTimer;
+
   public DisturbanceDetector(String command) {
     this.command = command;
   }
@@ -148,10 +158,19 @@ public final class DisturbanceDetector {
     currentStop.ifPresent(stop -> stop.needsReinspection = true);
   }
 
-  /** Returns whether a mere suspicion about the current stop justifies a rerun. */
-  public boolean countsCurrentStop() {
-    return countsSuspicions(
-        currentStop.filter(stop -> stop.getLength().compareTo(LONG_DELAY) > 0).isPresent());
+  /**
+   * Returns how the calls of the current stop are treated. Sleeps are not extended beside a clock
+   * reader or a tolerated timer, whose deadline a longer sleep could make the command miss.
+   */
+  public ThawPolicy planThaw() {
+    boolean isLongStop =
+        currentStop.filter(stop -> stop.getLength().compareTo(LONG_DELAY) > 0).isPresent();
+    return new ThawPolicy(
+        countsSuspicions(isLongStop),
+        currentStop.stream()
+            .filter(_ -> policy.extendsSleeps() && isClockFree && !hasToleratedTimer)
+            .mapToLong(stop -> stop.startNanos)
+            .findAny());
   }
 
   private boolean countsSuspicions(boolean isLongDelay) {
@@ -192,18 +211,31 @@ public final class DisturbanceDetector {
   public void recordFindings(Findings findings) {
     Stop stop = currentStop.orElseThrow();
     stop.needsReinspection = false;
-    stop.findings = Optional.of(stop.findings.map(findings::merge).orElse(findings));
+    Findings merged = stop.findings.map(findings::merge).orElse(findings);
+    stop.findings = Optional.of(merged);
+    if (merged.inspection().includesClocks()) {
+      isClockFree = merged.clockReader().isEmpty();
+    }
+    if (merged.inspection().includesTimers()) {
+      hasToleratedTimer =
+          merged.timers().stream()
+              .anyMatch(timer -> !timer.isSleep() && timer.kind() != TimerKind.EXACT);
+    }
   }
 
-  /** Ends the current stop, if any, which must have been inspected. Reads procfs. */
-  public void endStop() {
-    currentStop.ifPresent(this::endStop);
+  /**
+   * Ends the current stop, if any, which must have been inspected. Reads procfs.
+   *
+   * @param extendedThreadIds the threads whose sleeps exclude this stop
+   */
+  public void endStop(Set<Integer> extendedThreadIds) {
+    currentStop.ifPresent(stop -> endStop(stop, extendedThreadIds));
   }
 
-  private void endStop(Stop stop) {
+  private void endStop(Stop stop, Set<Integer> extendedThreadIds) {
     currentStop = Optional.empty();
     Duration length = stop.getLength();
-    Findings findings = stop.findings.orElseThrow();
+    Findings findings = stop.findings.orElseThrow().withoutSleeps(extendedThreadIds);
     allDelays.addDelay(length, /* isStop= */ true);
     findings
         .observer()
@@ -319,7 +351,14 @@ public final class DisturbanceDetector {
             unsampledStops.stopCount,
             /* addsUpSleeps= */ countsSuspicions(isLong));
     Predicate<Timer> isLoneSleep = timer -> timer.kind() == TimerKind.LONE_SLEEP;
-    timers.addStoppedTime(findings.timers().stream().filter(isLoneSleep.negate()).toList(), sample);
+    // The rules for clock readers already cover their sleeps.
+    boolean countsLoneSleeps =
+        isStop && isClockFree && policy.mayPrecedeReceiver() && policy.countsSuspicions();
+    timers.addStoppedTime(
+        findings.timers().stream()
+            .filter(timer -> countsLoneSleeps || !isLoneSleep.test(timer))
+            .toList(),
+        sample);
     loneSleeps.addStoppedTime(findings.timers().stream().filter(isLoneSleep).toList(), sample);
     firstClockReader = firstClockReader.or(findings::clockReader);
     if (isLong

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,16 @@ public record Findings(
     Map<Integer, String> stoppedProcesses) {
   Findings(Inspection inspection, Optional<Observer> observer) {
     this(inspection, observer, Optional.empty(), Optional.empty(), List.of(), Map.of());
+  }
+
+  /** Omits the sleeps of the threads {@code threadIds}. */
+  Findings withoutSleeps(Set<Integer> threadIds) {
+    List<Timer> otherTimers =
+        timers.stream()
+            .filter(timer -> !(timer.isSleep() && threadIds.contains(timer.ownerId())))
+            .toList();
+    return new Findings(
+        inspection, observer, clockReader, scriptClockReader, otherTimers, stoppedProcesses);
   }
 
   /** Adds the evidence of an {@code earlier} inspection, whose processes may have gone since. */

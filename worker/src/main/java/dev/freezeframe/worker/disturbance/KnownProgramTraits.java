@@ -44,6 +44,13 @@ public final class KnownProgramTraits implements ProgramTraits {
   }
 
   @Override
+  public boolean discardsSleepRequest(int pid) {
+    String path = StoppedProcess.readLink(pid, "exe");
+    ProgramKind kind = ProgramKind.classifyExecutable(path, Path.of("/proc/" + pid, "exe"));
+    return kind == ProgramKind.PYTHON || (kind == ProgramKind.UTILITY && path.endsWith("/sleep"));
+  }
+
+  @Override
   public boolean mayCallPtrace(int pid) {
     var process =
         new StoppedProcess(pid, new ProcessTable(), System.nanoTime(), /* stopConfirmed= */ false);

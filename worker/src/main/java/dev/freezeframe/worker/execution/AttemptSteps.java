@@ -157,8 +157,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         new DelayPolicy(
             findRecorder().isPresent(),
             /* countsShortStops= */ !hasChannels,
-            /* countsSuspicions= */ !hasChannels
-                || !specification.getFollowsRepeatedDisturbances()));
+            /* countsSuspicions= */ !hasChannels || !specification.getFollowsRepeatedDisturbances(),
+            specification.getMayPrecedeReceiver()));
     log.setFlusher(sandbox::flushLog);
     endpoint.setReceiveTimeoutListener(sandbox::recordReceiveTimeout);
     sandbox.setDebuggerStopListener(endpoint::setStoppedByDebugger);

@@ -7,6 +7,7 @@ import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ThreadStatus;
 import dev.freezeframe.worker.tracer.ProgramTraits;
 import dev.freezeframe.worker.tracer.TaskTracer;
+import dev.freezeframe.worker.tracer.ThawPolicy;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashSet;
@@ -119,13 +120,11 @@ public final class TracingFreezer implements Freezer {
   /**
    * Returns whether {@link #thaw} may be called. Otherwise {@code listener} is submitted to {@code
    * loop} once the calls have been examined.
-   *
-   * @param suspectsDescriptors see {@link TaskTracer#examineCalls}
    */
   public synchronized boolean tryPrepareThaw(
-      boolean suspectsDescriptors, EventLoop loop, EventLoop.Action listener) {
+      ThawPolicy policy, EventLoop loop, EventLoop.Action listener) {
     if (examination.isEmpty()) {
-      examination = Optional.of(tracer.examineCalls(isStopIntact(), suspectsDescriptors));
+      examination = Optional.of(tracer.examineCalls(isStopIntact(), policy));
       hold = Optional.empty();
       var _ = examination.get().thenRun(() -> loop.submitAction(listener));
     }
@@ -152,6 +151,11 @@ public final class TracingFreezer implements Freezer {
   @Override
   public boolean usesSignals(int pid) {
     return freezer.usesSignals(pid);
+  }
+
+  /** See {@link TaskTracer#getExtendedThreadIds}. */
+  public Set<Integer> getExtendedThreadIds() {
+    return tracer.getExtendedThreadIds();
   }
 
   /** See {@link TaskTracer#findInterruption}. */

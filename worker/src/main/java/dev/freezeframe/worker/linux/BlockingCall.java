@@ -66,6 +66,10 @@ public enum BlockingCall {
     return Optional.ofNullable(CALLS_BY_NUMBER.get(number));
   }
 
+  long getNumber() {
+    return number;
+  }
+
   public String getName() {
     return name().toLowerCase(Locale.ROOT);
   }

@@ -12,6 +12,7 @@ public final class Registers {
   private static final int ORIG_RAX = 15;
   private static final int RIP = 16;
   private static final int CS = 17;
+  private static final int RSP = 19;
 
   /** RDI, RSI, RDX, R10, R8 and R9. */
   private static final List<Integer> ARGUMENT_INDEXES = List.of(14, 13, 12, 7, 9, 8);
@@ -56,6 +57,17 @@ public final class Registers {
 
   public long getArgument(int index) {
     return values[ARGUMENT_INDEXES.get(index)];
+  }
+
+  public long getStackPointer() {
+    return values[RSP];
+  }
+
+  /** Returns registers with which a restart of the current call executes {@code call}. */
+  public Registers withCall(BlockingCall call) {
+    long[] copy = values.clone();
+    copy[ORIG_RAX] = call.getNumber();
+    return new Registers(copy);
   }
 
   public Registers withResult(long result) {

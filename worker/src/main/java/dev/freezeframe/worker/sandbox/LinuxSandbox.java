@@ -341,7 +341,7 @@ final class LinuxSandbox implements Sandbox {
         || !inspector.tryCompleteInspection()
         || (phase == Phase.STARTED
             && !freezer.tryPrepareThaw(
-                inspector.countsCurrentStop(), supervisor.getLoop(), this::executeIfPermitted))) {
+                inspector.planThaw(), supervisor.getLoop(), this::executeIfPermitted))) {
       return;
     }
     if (phase == Phase.READY) {
@@ -367,7 +367,8 @@ final class LinuxSandbox implements Sandbox {
       commandStarted.complete(true);
       supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
     } else {
-      if (inspector.endStop(freezer.findInterruption()) && freezer.canThaw()) {
+      if (inspector.endStop(freezer.findInterruption(), freezer.getExtendedThreadIds())
+          && freezer.canThaw()) {
         freezer.thaw();
       } else {
         killProcesses(/* stopped= */ true);

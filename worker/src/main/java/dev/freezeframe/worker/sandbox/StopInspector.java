@@ -9,10 +9,12 @@ import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ThreadPriority;
+import dev.freezeframe.worker.tracer.ThawPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -124,8 +126,8 @@ final class StopInspector {
     detector.recordSignal();
   }
 
-  boolean countsCurrentStop() {
-    return detector.countsCurrentStop();
+  ThawPolicy planThaw() {
+    return detector.planThaw();
   }
 
   void requireReinspection() {
@@ -351,8 +353,8 @@ final class StopInspector {
   }
 
   /** Returns false if the sandbox has to be killed instead of thawed. */
-  boolean endStop(Optional<String> interruption) {
-    detector.endStop();
+  boolean endStop(Optional<String> interruption, Set<Integer> extendedThreadIds) {
+    detector.endStop(extendedThreadIds);
     interruption.ifPresent(detector::recordInterruption);
     // Stopped time does not bring the command closer to a safepoint.
     if (discardDeadlineNanos.isPresent()) {

@@ -75,7 +75,7 @@ final class CallJudge {
     descriptors = new SharedDescriptors(table, traits);
   }
 
-  /** See {@link TaskTracer#examineCalls}. */
+  /** See {@link ThawPolicy#suspectsDescriptors}. */
   void setSuspectsDescriptors(boolean suspects) {
     descriptors.setSuspected(suspects);
   }
@@ -183,6 +183,14 @@ final class CallJudge {
   /** Judges a thread by its {@code syscall} file, which shows a call but not its result. */
   CallOutcome judgeWithoutRegisters(TaskThread thread) {
     return judgeCallFile(thread, this::isRestartedCall);
+  }
+
+  /** Returns whether the {@code syscall} file shows a call that a {@link SleepExtender} handles. */
+  boolean mayBeSleeping(TaskThread thread) {
+    CallPredicate isOtherCall =
+        (_, call) ->
+            BlockingCall.findCall(call.number()).filter(SleepExtender.CALLS::contains).isEmpty();
+    return !judgeCallFile(thread, isOtherCall).equals(UNAFFECTED);
   }
 
   /** Judges a thread whose registers the worker cannot read, by its program and its call. */

@@ -16,6 +16,9 @@ public interface ProgramTraits {
   /** Returns whether it is known to replace no descriptor on which one of its threads waits. */
   boolean keepsDescriptors(int pid);
 
+  /** Returns whether it is known not to reuse the {@code timespec} of a finished sleep. */
+  boolean discardsSleepRequest(int pid);
+
   /** Returns whether it can call {@code ptrace} without starting another program. */
   boolean mayCallPtrace(int pid);
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -60,6 +61,7 @@ public final class TaskTracer implements AutoCloseable {
   /** {@link #STOPPING}, or else the number of the thaw that is in effect. */
   private volatile long currentThaw;
 
+  private volatile Set<Integer> extendedThreadIds = Set.of();
   private volatile boolean closed;
   private Optional<TraceeSet> tracees = Optional.empty();
 
@@ -137,12 +139,9 @@ public final class TaskTracer implements AutoCloseable {
   /**
    * Must complete before each thaw. A failure counts as an interruption. The result is false if the
    * tracer thread is blocked, so that the threads which it holds cannot continue.
-   *
-   * @param suspectsDescriptors whether a blocked call counts as interrupted if another thread can
-   *     have replaced its descriptor
    */
-  public CompletableFuture<Boolean> examineCalls(
-      boolean stopConfirmed, boolean suspectsDescriptors) {
+  public CompletableFuture<Boolean> examineCalls(boolean stopConfirmed, ThawPolicy policy) {
+    extendedThreadIds = Set.of();
     return submitRequest(
             false,
             () -> {
@@ -152,7 +151,7 @@ public final class TaskTracer implements AutoCloseable {
               if (debuggerUsed) {
                 getTracees().discardAttachmentSignals();
               }
-              getTracees().examineCalls(stopConfirmed, suspectsDescriptors);
+              extendedThreadIds = getTracees().examineCalls(stopConfirmed, policy);
               return true;
             })
         .copy()
@@ -162,6 +161,11 @@ public final class TaskTracer implements AutoCloseable {
               recordFailure(failure);
               return !(failure instanceof TimeoutException);
             });
+  }
+
+  /** Returns the threads whose sleeps the last {@link #examineCalls} has extended. */
+  public Set<Integer> getExtendedThreadIds() {
+    return extendedThreadIds;
   }
 
   /** Completes the shortened calls. Must follow the freezer's thaw. */

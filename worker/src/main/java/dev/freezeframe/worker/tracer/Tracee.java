@@ -164,6 +164,14 @@ final class Tracee {
         : Optional.empty();
   }
 
+  /** Returns whether a held thread is in a call that now excludes the stop at {@code stopNanos}. */
+  boolean tryExtendSleep(SleepExtender extender, long stopNanos) {
+    Optional<Registers> extended =
+        readRegisters().flatMap(registers -> extender.extendSleep(thread, registers, stopNanos));
+    extended.ifPresent(registers -> ptrace.writeRegisters(threadId, registers));
+    return extended.isPresent();
+  }
+
   /** Judges the call of a held thread, and changes nothing. */
   CallOutcome findOutcome() {
     if (!Ptrace.supportsRegisters()) {

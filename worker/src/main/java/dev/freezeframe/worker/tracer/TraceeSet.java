@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -44,6 +45,7 @@ final class TraceeSet {
   private final Ptrace ptrace = new Ptrace();
   private final ProcessTable table = new ProcessTable();
   private final Tracee.Context context;
+  private final SleepExtender sleepExtender;
   private final Map<TaskThread, Tracee> tracees = new LinkedHashMap<>();
 
   /** The threads that were left to a debugger in a call that the stop has affected. */
@@ -60,6 +62,7 @@ final class TraceeSet {
     this.usesSignals = usesSignals;
     this.releasedThreads = releasedThreads;
     this.interruptionListener = interruptionListener;
+    sleepExtender = new SleepExtender(traits);
     context =
         new Tracee.Context(
             ptrace, table, new CallJudge(table, traits), completions, this::reportInterruption);
@@ -176,10 +179,11 @@ final class TraceeSet {
   /**
    * Judges every thread's call before a thaw, and releases the threads that need nothing further.
    * Unless the stop is {@code confirmed}, it can still reach a thread in any call, so all threads
-   * stay seized until the thaw.
+   * stay seized until the thaw. Returns the IDs of the threads whose sleeps have been extended.
    */
-  void examineCalls(boolean confirmed, boolean suspectsDescriptors) {
-    context.judge().setSuspectsDescriptors(suspectsDescriptors);
+  Set<Integer> examineCalls(boolean confirmed, ThawPolicy policy) {
+    context.judge().setSuspectsDescriptors(policy.suspectsDescriptors());
+    OptionalLong extensionStartNanos = policy.sleepExtensionStartNanos();
     Predicate<TaskThread> needsRegisters =
         thread ->
             !confirmed
@@ -190,10 +194,18 @@ final class TraceeSet {
         reportInterruption(thread, callName);
       }
     }
+    if (extensionStartNanos.isPresent()) {
+      seizeThreads(context.judge()::mayBeSleeping);
+    }
     waitForTraps(TRAP_TIMEOUT);
     checkExpectedRegisters();
+    Set<Integer> extendedThreadIds = new HashSet<>();
     List<Tracee> released = new ArrayList<>();
     for (Tracee tracee : listHeldTracees()) {
+      if (extensionStartNanos.isPresent()
+          && tracee.tryExtendSleep(sleepExtender, extensionStartNanos.getAsLong())) {
+        extendedThreadIds.add(tracee.getThread().threadId());
+      }
       if (tracee.resolveCall().isEmpty() && (confirmed || tracee.isInGroupStop())) {
         released.add(tracee);
       }
@@ -203,6 +215,7 @@ final class TraceeSet {
     } else {
       detachTracees(released, TRAP_TIMEOUT);
     }
+    return extendedThreadIds;
   }
 
   /** A thread that something else has continued has got the result that the stop left for it. */

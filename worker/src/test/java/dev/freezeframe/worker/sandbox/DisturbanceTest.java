@@ -223,6 +223,38 @@ class DisturbanceTest {
     assertConclusions();
   }
 
+  /** The first stop precedes any sample, so the later ones find a {@code restart_syscall}. */
+  @Test
+  void sleepsBeforeAReceiverExcludeStoppedTime() throws Exception {
+    for (String sleep :
+        List.of(
+            "sleep 8",
+            "timeout 600 sleep 8",
+            "yes | sleep 600 & sleep 8",
+            "python3 -c 'import time; time.sleep(8)'")) {
+      addCase(sleep + "; touch ended", UNDISTURBED);
+    }
+    var policy =
+        new DelayPolicy(
+            /* isObserved= */ false,
+            /* countsShortStops= */ false,
+            /* countsSuspicions= */ true,
+            /* mayPrecedeReceiver= */ true);
+    cases.forEach(current -> current.task().sandbox().setDelayPolicy(policy));
+    waitUntilBlocked();
+
+    stopAndThaw(Duration.ZERO);
+    stopAndThaw(Duration.ofSeconds(4));
+    stopAndThaw(Duration.ofSeconds(5));
+    stopAndThaw(Duration.ZERO);
+
+    List<Path> endFiles =
+        cases.stream().map(current -> current.task().directory().resolve("ended")).toList();
+    assertThat(endFiles).noneMatch(Files::exists);
+    waitUntil(() -> endFiles.stream().allMatch(Files::exists));
+    assertConclusions();
+  }
+
   @Test
   void disturbedCommandIsKilledOnlyOnceItsBarrierPermitsIt() throws Exception {
     TestTask task = addCase("static sleep", ".* may read a clock");
