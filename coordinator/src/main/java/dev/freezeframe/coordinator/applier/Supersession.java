@@ -202,6 +202,7 @@ public final class Supersession {
               .getResultBuilder()
               .clearEndpoint()
               .clearObservations()
+              .clearPartialObservations()
               .getSavedBuilder()
               .getBundleBuilder()
               .clearEntries()
