@@ -26,6 +26,10 @@ public final class FinalOutputs {
     for (Output change :
         listChanges(run, run.graph().sortTopologically(IntStream.range(0, run.tasks().size())))) {
       FileEntry entry = change.entry();
+      if (!entry.hasDirectory()) {
+        // A file, link or deletion covers the outputs below it. '0' follows '/'.
+        outputs.subMap(entry.getPath() + "/", entry.getPath() + "0").clear();
+      }
       if (entry.getDeleted()) {
         outputs.remove(entry.getPath());
       } else if (!entry.hasDirectory() || entry.getCreated() || !entry.hasMode()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +63,29 @@ class NinjaPublicationIT {
     project.writeFile("new", "staged on purpose");
     project.buildTargets("add");
     assertThat(runShell("git status --short")).isEqualTo("A  new\n");
+  }
+
+  @Test
+  void downloadAgreesWithTheBuildDirectoryIfAFileReplacesAnIndependentDirectory(
+      @TempDir Path gateDirectory) throws IOException {
+    project.writeManifest(
+        """
+        build directory: sh
+          c = mkdir shared && touch shared/entry directory
+        build file: sh || gate
+          c = echo content > shared && touch file
+        build gate: sh
+          c = until test -e %s; do sleep 0.1; done; touch gate
+        """
+            .formatted(gateDirectory.resolve("open")));
+    TestRun run = project.submitPaused();
+    run.resumeThroughApi();
+    run.waitForTaskState("directory", "succeeded");
+    Files.createFile(gateDirectory.resolve("open"));
+    project.runNinja("--attach", run.id()).expectSuccess();
+
+    assertThat(project.resolveOutput("shared")).hasContent("content");
+    assertThat(run.downloadArtifacts().resolve("shared")).hasContent("content");
   }
 
   @Test
