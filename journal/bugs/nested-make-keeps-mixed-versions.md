@@ -6,5 +6,5 @@
 - **Fix:** The results that are rejected as mixed, and their descendants, are neither published nor recorded (`MixedVersions.selectPublishableResults`). The next run starts from the files that they found.
 - **Rejected:** Backdating those outputs, which [broke other programs](exec-edit-survives-in-nested-build.md) when it was tried for overrides.
 - **Cost:** A mixed run that fails, or that `--attach` collects, leaves these files unwritten too.
-- **Limit:** What an earlier command has published stays. A nested `make` keeps it after its tool has changed, as it does under `ninja`.
+- **Remainder:** [earlier-nested-output-keeps-other-version](earlier-nested-output-keeps-other-version.md).
 - **Test:** `ToolchainIT#nestedMakeUsesOneVersionOfAProgram`.

@@ -1,7 +1,9 @@
-# A nested build with one output keeps an override (open)
+# A nested build with one output kept an override
 
 - **Found by** a model tester.
-- **How it shows:** After `restart object --env` of an edge that runs `make object`, the next build reruns the edge, `make` finds its target current, and the overridden output stays.
-- **Cause:** `OutputPublisher` counts an attempt as an irregular build only if `fileCount > 1`.
-- **Fix:** None has been attempted. To try: count an attempt with one file too, or remove an overridden output before its edge runs again.
-- **Test:** `NinjaNestedBuildsIT#nextBuildUndoesAnOverrideOfASingleOutput`, expected to fail.
+- **How it showed:** After `restart object --env` of an edge that runs `make object`, the next build reran the edge, `make` found its target current, and the overridden output stayed.
+  Such an output also stayed newer than a source that was edited during the run, so plain `ninja` kept it.
+- **Cause:** `OutputPublisher` took an attempt for a possible nested build only if it had written several files.
+- **Fix:** That condition is deleted in both places.
+- **Tests:** `NinjaNestedBuildsIT#nextBuildUndoesAnOverrideOfASingleOutput` and `#localBuildFollowsAnEditDuringTheRun`.
+- **Cost:** Every publication reads the status of every submitted file. After an override of any edge, nested builds and precompiled headers that use the files it has read are built again.

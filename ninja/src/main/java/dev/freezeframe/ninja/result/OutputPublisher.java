@@ -58,11 +58,8 @@ public final class OutputPublisher {
   private final Set<String> editedPaths = new TreeSet<>();
   private boolean trustsFileDigests;
 
-  /** The possible nested builds in whose sandboxes exec has run, or that a restart has changed. */
+  /** The attempts that have written a file, and that {@code exec} or a restart has changed. */
   private final List<StagedResult> irregularBuilds = new ArrayList<>();
-
-  /** A task has written several files, and so may be a nested build that compares times. */
-  private boolean mayHaveNestedBuild;
 
   /**
    * @param logFile that of {@link NinjaLog}
@@ -153,14 +150,12 @@ public final class OutputPublisher {
   /** Applies the selected changes. Deletions come last, so a failure loses no moved file. */
   public void writeChanges(long submissionTimeMs) throws IOException {
     OptionalLong editTimeNanos =
-        mayHaveNestedBuild
-            ? digests.findFirstEditTime(
-                TimeUnit.MILLISECONDS.toNanos(submissionTimeMs),
-                path ->
-                    acceptedChanges.findChange(path).isEmpty()
-                        && !Path.of(path).equals(logFile)
-                        && !path.contains("/.git/"))
-            : OptionalLong.empty();
+        digests.findFirstEditTime(
+            TimeUnit.MILLISECONDS.toNanos(submissionTimeMs),
+            path ->
+                acceptedChanges.findChange(path).isEmpty()
+                    && !Path.of(path).equals(logFile)
+                    && !path.contains("/.git/"));
     List<LocalChange> writes = OutputTimes.clampTimes(stageSubmittedFiles(), editTimeNanos);
     try (RestrictedOutputs restricted = new RestrictedOutputs(stateDirectory)) {
       restricted.recordChanges(writes.stream().map(LocalChange::entry).toList());
@@ -207,12 +202,28 @@ public final class OutputPublisher {
                   && (readPaths.contains(path)
                       || (hasUnknownReads
                           && !Path.of(path).startsWith(buildDirectory)
-                          && published.listEarlierVersions(path).isEmpty()
-                          && published.listRunVersions(path).isEmpty())));
+                          && !isPublished(path))));
     }
     // The descendants have seen another version, so the next build takes these for edited ones.
     execDependentPaths.forEach(
         path -> digests.replaceDigest(Path.of(path), Digest.getDefaultInstance()));
+  }
+
+  /**
+   * Makes the nested builds that have read {@code readPaths} in earlier runs write their outputs
+   * again. Call it after {@link #markIrregularFiles}.
+   */
+  public void markOutdatedReads(Set<String> readPaths) {
+    if (!readPaths.isEmpty()) {
+      digests.advanceTimes(readPaths::contains);
+      // An incremental build has also read the outputs of its earlier executions.
+      digests.advanceTimes(path -> readPaths.contains(path) && !isPublished(path));
+    }
+  }
+
+  private boolean isPublished(String path) {
+    return !published.listEarlierVersions(path).isEmpty()
+        || !published.listRunVersions(path).isEmpty();
   }
 
   public void reportWithheldFiles(Consumer<String> printLine) {
@@ -305,14 +316,8 @@ public final class OutputPublisher {
           result.getTouchedByExec()
               || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
       execDependentTasks.set(result.getTask(), dependsOnExec);
-      long fileCount =
-          result.getOutputsList().stream()
-              .filter(
-                  output ->
-                      output.hasFile() && !output.getPath().equals(result.getEdge().getDepfile()))
-              .count();
-      mayHaveNestedBuild |= fileCount > 1;
-      if (fileCount > 1 && (result.getTouchedByExec() || result.getOverridden())) {
+      if ((result.getTouchedByExec() || result.getOverridden())
+          && result.getOutputsList().stream().anyMatch(FileEntry::hasFile)) {
         irregularBuilds.add(staged);
       }
       BitSet ancestors = result.getFailed() ? findAncestors(result, resultsByTask) : new BitSet();

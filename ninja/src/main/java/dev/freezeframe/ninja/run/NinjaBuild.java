@@ -513,6 +513,7 @@ public final class NinjaBuild {
               return history.serializeState();
             })) {
       publishFiles(publisher, results, sourceOverrides);
+      publisher.markOutdatedReads(mixed.earlierReadPaths());
       long publicationTimeNanos = FileMetadata.getCurrentTimeNanos();
       // The next call serializes only the digests that the recording has added.
       var _ = digests.serializeState();

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,6 +41,10 @@ public final class FileDigests implements DigestSource {
   private final BuildState previous;
   private final Map<String, HashedFile> files;
   private final Map<String, Digest> packs;
+
+  /** The latest {@code advanced_time_ns} in {@code previous}, or 0. */
+  private final long lastAdvancedTimeNanos;
+
   private final Map<String, HashedFile> serializedFiles = new HashMap<>();
   private ByteString serializedState = ByteString.EMPTY;
 
@@ -48,6 +53,11 @@ public final class FileDigests implements DigestSource {
 
   private FileDigests(BuildState previous, BuildState current) {
     this.previous = previous;
+    this.lastAdvancedTimeNanos =
+        previous.getFilesMap().values().stream()
+            .mapToLong(HashedFile::getAdvancedTimeNs)
+            .max()
+            .orElse(0);
     this.files = new ConcurrentHashMap<>(current.getFilesMap());
     this.packs = new ConcurrentHashMap<>(current.getPacksMap());
   }
@@ -139,14 +149,39 @@ public final class FileDigests implements DigestSource {
     }
   }
 
-  /** Sets {@code advanced_time_ns} to the present for the files that pass {@code isSelected}. */
+  /**
+   * Sets {@code advanced_time_ns} to the present for the files that pass {@code isSelected}. Their
+   * times keep their order, so an outdated file among them stays outdated.
+   */
   public void advanceTimes(Predicate<String> isSelected) {
-    long timeNanos = FileMetadata.getCurrentTimeNanos();
-    files.replaceAll(
-        (path, hashed) ->
-            isSelected.test(path)
-                ? hashed.toBuilder().setAdvancedTimeNs(timeNanos).build()
-                : hashed);
+    Map<String, HashedFile> selected = new HashMap<>(files);
+    selected.keySet().removeIf(isSelected.negate());
+    long[] times =
+        selected.values().stream()
+            .mapToLong(FileDigests::getVisibleTimeNanos)
+            .sorted()
+            .distinct()
+            .toArray();
+    long firstTimeNanos = FileMetadata.getCurrentTimeNanos() - times.length;
+    selected.forEach(
+        (path, hashed) -> {
+          int rank = Arrays.binarySearch(times, getVisibleTimeNanos(hashed));
+          files.put(path, hashed.toBuilder().setAdvancedTimeNs(firstTimeNanos + rank).build());
+        });
+  }
+
+  private static long getVisibleTimeNanos(HashedFile hashed) {
+    if (isReplaced(hashed)) {
+      return Long.MAX_VALUE;
+    }
+    return Math.max(
+        hashed.getModifiedTimeNs(),
+        Math.max(hashed.getMinModifiedTimeNs(), hashed.getAdvancedTimeNs()));
+  }
+
+  /** Returns whether {@code hashed} is from {@link #replaceDigest}, and so has no status. */
+  private static boolean isReplaced(HashedFile hashed) {
+    return hashed.getInode() == 0;
   }
 
   /** Returns whether the time of the submitted {@code entry} is one of {@link #advanceTimes}. */
@@ -233,16 +268,24 @@ public final class FileDigests implements DigestSource {
   /**
    * A file that was edited or created during the last run, or that a restart replaced, is older
    * than the outputs that were made without this version. A nested {@code make} would keep those.
+   * It would also keep an output with an advanced time, so a newer version follows those times.
    */
   private long selectMinModifiedTime(FileStatus file, Digest digest) {
     HashedFile seen =
         previous.getFilesOrDefault(file.path().toString(), HashedFile.getDefaultInstance());
+    // A version that is older than the one it replaces may be a restored output.
+    long followingTimeNanos =
+        seen.getModifiedTimeNs() < file.modifiedTimeNanos()
+                && file.modifiedTimeNanos() <= lastAdvancedTimeNanos
+            ? lastAdvancedTimeNanos + 1
+            : 0;
     if (seen.getDigest().equals(digest)) {
-      return seen.getMinModifiedTimeNs();
+      // The unchanged files of a newer archive must not become older than its changed ones.
+      return Math.max(seen.getMinModifiedTimeNs(), isReplaced(seen) ? 0 : followingTimeNanos);
     }
     return file.changeTimeNanos() <= previous.getPublicationTimeNs()
         ? previous.getPublicationTimeNs()
-        : 0;
+        : followingTimeNanos;
   }
 
   private static HashedFile.Builder describeFile(FileStatus file, Digest digest, boolean stable) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A nested build, which compares modification times, keeps no output of other sources. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -118,8 +119,12 @@ class NinjaNestedBuildsIT {
     assertThat(project.resolveOutput("object")).hasContent("edited");
   }
 
-  @Test
-  void localBuildFollowsAnEditDuringTheRun() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void localBuildFollowsAnEditDuringTheRun(boolean hasSingleOutput) throws IOException {
+    if (hasSingleOutput) {
+      project.writeManifest("build object: sh ../source\n  c = %s\n".formatted(NESTED_BUILD));
+    }
     TestRun run = project.submitPaused();
     project.writeFile("source", "edited");
     project.resumeAndAttach(run);
@@ -144,7 +149,6 @@ class NinjaNestedBuildsIT {
   }
 
   @Test
-  @KnownIssue("single-output-make-keeps-override")
   void nextBuildUndoesAnOverrideOfASingleOutput() throws IOException {
     project.writeManifest("build object: sh ../source\n  c = %s\n".formatted(NESTED_BUILD));
     TestRun run = project.submitPaused();
@@ -158,7 +162,6 @@ class NinjaNestedBuildsIT {
   }
 
   @Test
-  @KnownIssue("advanced-object-hides-moved-fix")
   void nextBuildFollowsASourceMovedAfterAnOverride() throws IOException {
     project.writeManifest(
         """
@@ -177,5 +180,37 @@ class NinjaNestedBuildsIT {
     project.buildTargets();
 
     assertThat(project.resolveOutput("product")).hasContent("edited");
+  }
+
+  @Test
+  void restoredObjectStaysOlderThanItsSourceAfterAnOverride() throws IOException {
+    project.runScript("printf outdated > backup; touch -d '2 minutes ago' backup");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "stamp", "--env", "SUFFIX=-experiment");
+    project.resumeAndAttach(run);
+    project.runScript("mv backup build/object");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  @Test
+  void outdatedObjectStaysOlderThanItsSourceIfAnOverrideReadsBoth() throws IOException {
+    project.runScript("printf outdated > build/object; touch -d '2 minutes ago' build/object");
+    project.writeManifest(
+        """
+        build stamp: sh
+          c = test -n "$$SKIP" -a -e object -a -e ../source || { %s; }; touch stamp second
+        """
+            .formatted(
+                NESTED_BUILD.replace("test object -nt ../source", "test ! ../source -nt object")));
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "stamp", "--env", "SKIP=1");
+    project.resumeAndAttach(run);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
   }
 }

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Builds on workers that find different versions of one program in their search paths. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -196,6 +198,34 @@ class ToolchainIT {
     for (int index = 0; index < TASK_COUNT; index++) {
       assertThat(Files.readString(project.resolveOutput("copy" + index))).isIn(versions);
     }
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nestedMakeRebuildsTheOutputsOfAnEarlierCommandWithOneVersion(boolean isIncremental)
+      throws IOException {
+    NinjaProject.assumeInstalled("make");
+    project.writeFile(
+        "Makefile", "out%: ../Makefile\n\tsleep 1; translate > $@\nout1: ../source\n");
+    project.runScript("mkdir .git; echo original > source");
+    project.writeManifest(
+        "build first: sh\n  c = make -s -f ../Makefile out0 out1 && touch first\n"
+            + IntStream.range(2, TASK_COUNT)
+                .mapToObj(
+                    "build stamp%1$d: sh\n  c = make -s -f ../Makefile out%1$d && touch stamp%1$d\n"
+                        ::formatted)
+                .collect(Collectors.joining()));
+    project.buildTargets("first");
+    if (isIncremental) {
+      project.writeFile("source", "edited");
+      project.buildTargets("first");
+    }
+    restartWorker("worker-1", "new");
+
+    project.runNinja().expectSuccess();
+
+    assertThat(readOutputs()).containsExactly("new\n");
     assertThat(project.buildTargets()).isEmpty();
   }
 
