@@ -29,9 +29,10 @@ import java.util.stream.IntStream;
 /**
  * The receivers whose timeouts must not advance: {@link EarlyReceivers}, and all that may wait for
  * a delayed task through files and channels. A task is delayed if it is ready but was lost or
- * matches no worker, if its dependency runs on a silent worker or awaits a held sender, or if it
- * executes as an early receiver. So is one that saves its result while a worker is silent. The
- * workers detect a live sender that is unreachable, and pass that on through channels.
+ * matches no worker, if its dependency runs on a silent worker, awaits a held sender or is stopped
+ * by a debugger, or if it executes as an early receiver. So is one that saves its result while a
+ * worker is silent. The workers detect a live sender that is unreachable, and pass that on through
+ * channels.
  */
 final class DelayedReceivers implements StateListener {
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);

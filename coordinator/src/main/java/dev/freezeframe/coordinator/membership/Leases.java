@@ -39,7 +39,6 @@ public final class Leases implements SessionListener, StateListener {
   private final BiConsumer<WorkerSession, LeaseRequest> grants;
   private final long fenceTimeoutNanos;
   private final long silenceTimeoutNanos;
-  private final long startNanos;
   private final CoalescedAction confirmation;
 
   /** When each live worker's lease was last extended, oldest first. */
@@ -74,7 +73,6 @@ public final class Leases implements SessionListener, StateListener {
     this.grants = grants;
     this.fenceTimeoutNanos = fenceTimeout.toNanos();
     this.silenceTimeoutNanos = fenceTimeoutNanos / 3;
-    this.startNanos = thread.getNanoTime();
     this.confirmation =
         new CoalescedAction(thread, CONFIRMATION_BATCH_DELAY, this::confirmRequests);
     cluster.getWorkers().keySet().forEach(this::onWorkerChanged);
@@ -128,9 +126,9 @@ public final class Leases implements SessionListener, StateListener {
         && thread.getNanoTime() - lastRequestNanos < silenceTimeoutNanos;
   }
 
-  /** Returns whether the worker is unreachable although it has had time to find this leader. */
+  /** A worker that has yet to find this leader counts, since it may have failed earlier. */
   public boolean isSilent(WorkerId worker) {
-    return !isReachable(worker) && thread.getNanoTime() - startNanos >= silenceTimeoutNanos;
+    return !isReachable(worker);
   }
 
   /** Returns whether any worker that has not been fenced is silent. */

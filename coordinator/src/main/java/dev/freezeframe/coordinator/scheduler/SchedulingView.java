@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
  * @param activities by task index; meaningful for assigned tasks
  * @param blockingReasons why ready tasks with those requirements are not being placed
  * @param isDeferred whether a task is held back until the tasks that it receives from have started
- * @param awaitsHeldSender whether a task waits or polls while a sender is frozen or unreachable
+ * @param awaitsHeldSender whether a held sender or a debugger delays the end of a task
  * @param unreachablePeers the live workers to which a worker cannot connect
  */
 public record SchedulingView(

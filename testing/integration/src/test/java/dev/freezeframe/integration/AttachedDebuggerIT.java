@@ -2,7 +2,6 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -54,7 +53,6 @@ class AttachedDebuggerIT {
   }
 
   @Test
-  @KnownIssue("debugger-on-dependency-expires-receive")
   void receiveDoesNotTimeOutWhileADebuggerStopsADependencyOfItsSender() {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();

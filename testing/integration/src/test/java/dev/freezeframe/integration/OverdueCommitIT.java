@@ -2,7 +2,6 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -19,7 +18,6 @@ class OverdueCommitIT {
   final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
 
   @Test
-  @KnownIssue("short-coordinator-stall-reruns-receiver")
   void receiverWithoutATimeoutRunsOnce() throws InterruptedException {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();

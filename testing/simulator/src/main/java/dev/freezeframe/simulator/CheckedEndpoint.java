@@ -96,6 +96,16 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
+  public boolean closeChannelsBeforeCommit() {
+    return attempt.endpoint.closeChannelsBeforeCommit();
+  }
+
+  @Override
+  public boolean hasSenderClosedBeforeCommit() {
+    return attempt.endpoint.hasSenderClosedBeforeCommit();
+  }
+
+  @Override
   public boolean hasUnconfirmedTimeout() {
     return attempt.endpoint.hasUnconfirmedTimeout();
   }

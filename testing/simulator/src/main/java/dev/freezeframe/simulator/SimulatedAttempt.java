@@ -143,8 +143,7 @@ final class SimulatedAttempt implements TaskExecution {
   void terminate(Termination.Cause cause) {
     if (task.kill()) {
       simulation.events.writeTrace(this, "terminates with", cause);
-      // The result of a task that has given up on a held sender must not be committed.
-      history.succeeded = cause == Termination.Cause.SUCCESS && !endpoint.hasUnconfirmedTimeout();
+      history.succeeded = cause == Termination.Cause.SUCCESS && history.abandonedSenders.isEmpty();
       scheduleIo(
           () -> {
             sealLogs();
@@ -202,6 +201,10 @@ final class SimulatedAttempt implements TaskExecution {
             });
   }
 
+  boolean canConnectTo(SimulatedAttempt other) {
+    return simulation.network.canConnect(worker.getProcess(), other.worker.getProcess());
+  }
+
   @Override
   public String toString() {
     return Identifiers.toBundleId(id);
@@ -219,8 +222,7 @@ final class SimulatedAttempt implements TaskExecution {
     if (simulation.state.getTask(producer).getPhase() != TaskState.Phase.ASSIGNED) {
       return simulation.disks.fetchBundle(producer, worker.getProcess()).isPresent();
     }
-    SimulatedAttempt saving = simulation.checker.findAttempt(producer).orElseThrow();
-    return simulation.network.canConnect(worker.getProcess(), saving.worker.getProcess());
+    return canConnectTo(simulation.checker.findAttempt(producer).orElseThrow());
   }
 
   private List<FileEntry> listOutputs() {

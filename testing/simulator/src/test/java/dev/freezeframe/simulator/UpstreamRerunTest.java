@@ -6,6 +6,7 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskState;
@@ -345,6 +346,113 @@ final class UpstreamRerunTest {
 
     assertThat(scenario.getTask(1).getCurrent().getHasExpiredWait()).isFalse();
     assertThat(scenario.finishRun()).containsExactly(1, 1);
+  }
+
+  @Test
+  void receiverStaysHeldAcrossAFailoverWhileTheWorkerOfAProducerIsDown() {
+    scenario.addTask(computeFor(1));
+    scenario.addTask(CONNECT, sendTo(2)).addDependencies(0).addReceivers(2);
+    scenario.addTask(CONNECT, receiveWithin(2));
+    scenario.startRun();
+    scenario.getWorkerOf(0).getProcess().stall(Scenario.BEYOND_FENCE_TIMEOUT);
+    scenario.simulation.runFor(Duration.ofSeconds(2));
+
+    scenario.simulation.log.deposeLeader(Duration.ZERO);
+    scenario.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(scenario.getTask(2).getCurrent().getHasExpiredWait()).isFalse();
+  }
+
+  /** No relay adds the time that it takes to detect a late commit. */
+  @Test
+  void receiveBehindRelaysEndsBeforeTheDelayedCommitOfTheirSender() {
+    Scenario chain = new Scenario(new ClusterShape(4, 4, 2, false), Interceptor.NONE);
+    chain.addTask(CONNECT, computeFor(1)).addReceivers(1);
+    for (int relay = 1; relay < 6; relay++) {
+      chain.addTask(CONNECT, DRAIN).addReceivers(relay + 1);
+    }
+    chain.addTask(CONNECT, receiveWithin(3));
+    chain.startRun();
+
+    chain.simulation.log.setCommitDelay(Duration.ofSeconds(6));
+    chain.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(chain.getTask(0).getPhase()).isEqualTo(TaskState.Phase.ASSIGNED);
+    assertThat(chain.getAttempt(6).history.succeeded).isTrue();
+    chain.simulation.log.setCommitDelay(Duration.ZERO);
+
+    assertThat(chain.finishRun()).containsOnly(1);
+    assertThat(chain.getTask(6).getCurrent().getHasExpiredWait()).isFalse();
+  }
+
+  @Test
+  void receiverBehindTheOutputOfAReceiverOutlastsTheirDelayedCommits() {
+    scenario.addTask(CONNECT, computeFor(1)).addReceivers(1);
+    scenario.addTask(CONNECT, DRAIN);
+    scenario.addTask(CONNECT, sendTo(3)).addDependencies(1).addReceivers(3);
+    scenario.addTask(CONNECT, receiveWithin(4));
+    scenario.startRun();
+
+    scenario.simulation.log.setCommitDelay(Duration.ofSeconds(6));
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+    scenario.simulation.log.setCommitDelay(Duration.ZERO);
+
+    assertReceiverGetsTheMessage(3);
+  }
+
+  @Test
+  void receiverThatHasEndedBeforeTheCommitOfALostSenderRunsAgain() {
+    scenario.addTask(CONNECT, computeFor(1), sendTo(1)).addReceivers(1);
+    scenario.addTask(CONNECT, DRAIN);
+    scenario.startRun();
+    SimulatedWorker senderWorker = scenario.getWorkerOf(0);
+
+    scenario.holdReports(senderWorker);
+    scenario.waitUntil(() -> scenario.getTask(1).getPhase() == TaskState.Phase.SUCCEEDED);
+    assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.ASSIGNED);
+    assertThat(scenario.getAttemptNumbers()).containsExactly(1, 1);
+    scenario.waitUntil(() -> scenario.getTask(0).getCurrent().getNumber() > 1);
+
+    assertThat(scenario.finishRun()).containsExactly(2, 2);
+  }
+
+  @Test
+  void pollerThatGivesUpOnOneSenderRunsAgainDespiteAMessageOfAnother() {
+    scenario.addTask(CONNECT, computeFor(2), sendTo(2), computeFor(30)).addReceivers(2);
+    scenario.addTask(CONNECT, computeFor(8), sendTo(2), computeFor(30)).addReceivers(2);
+    scenario.addTask(
+        Stream.concat(
+                Stream.of(CONNECT),
+                Stream.of(1, 1, 1, 1, 1, 5, 0)
+                    .flatMap(seconds -> Stream.of(receiveWithin(0), computeFor(seconds))))
+            .toArray(Instruction[]::new));
+    scenario.startRun();
+
+    scenario.simulation.network.blockFrames(
+        scenario.getWorkerOf(0).getId(), scenario.getWorkerOf(2).getId());
+    scenario.simulation.runFor(Duration.ofSeconds(11));
+
+    assertThat(scenario.finishRun()).containsExactly(1, 1, 2);
+  }
+
+  @Test
+  @KnownIssue("poller-gives-up-and-later-receives")
+  void pollerThatGivesUpInAPartitionRunsAgainAlthoughItLaterDrains() {
+    scenario.addTask(CONNECT, computeFor(2), sendTo(1), computeFor(10)).addReceivers(1);
+    scenario.addTask(
+        Stream.of(
+                Stream.of(CONNECT),
+                Stream.of(1, 1, 1, 1, 1)
+                    .flatMap(seconds -> Stream.of(receiveWithin(0), computeFor(seconds))),
+                Stream.of(DRAIN))
+            .flatMap(instructions -> instructions)
+            .toArray(Instruction[]::new));
+    scenario.startRun();
+
+    scenario.simulation.network.holdFrames(
+        scenario.getWorkerOf(0).getId(), scenario.getWorkerOf(1).getId());
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.finishRun()).containsExactly(1, 2);
   }
 
   private void restartFirstTaskAfter(int seconds) {

@@ -102,6 +102,7 @@ public final class Attempt {
   private boolean hasExpiredWait;
   private boolean launchedByStep;
   private boolean awaitsHeldSender;
+  private boolean hasClosedBeforeCommit;
 
   /** The number of successive ticks at which the result was saved but not committed. */
   private long uncommittedTickCount;
@@ -221,7 +222,7 @@ public final class Attempt {
   public void onTick() {
     clock.onTick();
     updateCommitOverdue();
-    setAwaitsHeldSender(stage == Stage.EXECUTING && ports.endpoint().awaitsHeldSender());
+    updateAwaitsHeldSender();
     if (stage == Stage.EXECUTING && mayAdvance()) {
       clock
           .sampleActivity(ports.endpoint().getReceiveWaitNanos(), ports.endpoint().isPolling())
@@ -464,9 +465,19 @@ public final class Attempt {
 
   private void onSaved(AttemptResult saved) {
     enterStage(Stage.SAVED, "the result is stored");
-    setTermination(saved.getTermination());
     reportedResultEpoch = Optional.empty();
     result = saved.toBuilder().setElapsedMs(clock.getElapsed().toMillis()).build();
+    if (hasClosedBeforeCommit && !hasSucceeded()) {
+      // The channels of a task that fails have to stay open.
+      Termination.Builder loss =
+          saved.getTermination().toBuilder().setCause(Termination.Cause.LOST);
+      result = result.toBuilder().setTermination(loss).build();
+    }
+    setTermination(result.getTermination());
+  }
+
+  private boolean hasSucceeded() {
+    return result.getTermination().getCause() == Termination.Cause.SUCCESS;
   }
 
   /**
@@ -487,14 +498,17 @@ public final class Attempt {
       reportedResultEpoch = Optional.of(epoch);
       PhaseTimes times = phases.finishMeasurement(ports.endpoint().getReceiveWaitNanos());
       // A failure may end the run, and until it does, queued attempts start.
-      boolean succeeded = result.getTermination().getCause() == Termination.Cause.SUCCESS;
-      (succeeded ? context.getProgressReport() : context.getNextReport())
+      (hasSucceeded() ? context.getProgressReport() : context.getNextReport())
           .addFinished(
               AttemptFinished.newBuilder()
                   .setAttempt(id)
                   .setEpoch(epoch.value())
                   .setSaveRound(saveRound)
                   .setResult(result.toBuilder().setPhaseTimes(times)));
+      // Otherwise each relay in a chain would add the time that it takes to detect a late commit.
+      if (ports.endpoint().hasSenderClosedBeforeCommit()) {
+        closeChannelsBeforeCommit();
+      }
     }
   }
 
@@ -565,12 +579,27 @@ public final class Attempt {
     boolean awaitsCommit = stage == Stage.SAVED && !assignment.getAwaitsProducers();
     uncommittedTickCount = awaitsCommit ? uncommittedTickCount + 1 : 0;
     boolean isOverdue = uncommittedTickCount > 1;
+    if (isOverdue) {
+      closeChannelsBeforeCommit();
+    }
     if (isOverdue != wasOverdue) {
       ports.endpoint().setCommitOverdue(isOverdue);
     }
   }
 
-  private void setAwaitsHeldSender(boolean awaits) {
+  /** Spares the receivers the wait for the commit of a reported success. */
+  private void closeChannelsBeforeCommit() {
+    if (hasSucceeded() && isCurrentEpoch(reportedResultEpoch) && mayAdvance()) {
+      hasClosedBeforeCommit |= ports.endpoint().closeChannelsBeforeCommit();
+    }
+  }
+
+  /** Whatever has delayed the commit of a sender can also delay that of this attempt. */
+  private void updateAwaitsHeldSender() {
+    boolean awaits =
+        stage == Stage.EXECUTING
+            ? ports.endpoint().awaitsHeldSender()
+            : stage == Stage.SAVED && ports.endpoint().hasSenderClosedBeforeCommit();
     if (awaitsHeldSender != awaits && isLive()) {
       awaitsHeldSender = awaits;
       reportActivity();
@@ -729,6 +758,11 @@ public final class Attempt {
     @Override
     public void onCallHeld(boolean callHeld) {
       ports.execution().setCallHeld(callHeld);
+    }
+
+    @Override
+    public void onDebuggerStopChanged() {
+      postEvent(() -> updateAwaitsHeldSender());
     }
 
     @Override

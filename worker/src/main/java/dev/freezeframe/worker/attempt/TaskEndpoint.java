@@ -78,13 +78,29 @@ public interface TaskEndpoint {
     return 0;
   }
 
-  /** Returns whether the task waits or polls while a sender is frozen or unreachable. */
+  /**
+   * Returns whether the task waits or polls while a sender is frozen or unreachable, or a debugger
+   * keeps it stopped.
+   */
   default boolean awaitsHeldSender() {
     return false;
   }
 
   /** Sets whether the task has exited and the commit that ends its channels is late. */
   default void setCommitOverdue(boolean overdue) {}
+
+  /**
+   * Closes the channels of a task whose success is saved but not committed, as the task itself
+   * could have done. Returns whether it has closed any, which requires an open gate.
+   */
+  default boolean closeChannelsBeforeCommit() {
+    return false;
+  }
+
+  /** Returns whether a sender has used {@link #closeChannelsBeforeCommit}. */
+  default boolean hasSenderClosedBeforeCommit() {
+    return false;
+  }
 
   /** Gives each waiting receive its whole timeout again. */
   default void restartReceiveTimeouts() {}
@@ -93,7 +109,8 @@ public interface TaskEndpoint {
   default void setUpstreamDelayed(boolean delayed) {}
 
   /**
-   * Returns whether a poll has timed out while a sender was held, and nothing has arrived since.
+   * Returns whether a poll has timed out while a sender was held, and that sender has neither
+   * delivered a message nor ended its channel since.
    */
   default boolean hasUnconfirmedTimeout() {
     return false;
@@ -134,6 +151,9 @@ public interface TaskEndpoint {
      * sender.
      */
     default void onCallHeld(boolean held) {}
+
+    /** Reports that a debugger's stop of the task has begun or ended. */
+    default void onDebuggerStopChanged() {}
 
     /** Reports that a process has closed its connection before the reply to a call. */
     default void onCallAbandoned() {}

@@ -23,9 +23,6 @@ final class CallDispatcher {
 
   private static final long MIN_STALL_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** The workers of a run do not pause and resume at the same instant. */
-  private static final long MAX_POLLED_HOLD_NANOS = Duration.ofSeconds(1).toNanos();
-
   private static final Duration POSTPONEMENT_INTERVAL = Duration.ofMillis(10);
 
   /** How long a step waits for a message from a sender that does not answer. */
@@ -157,6 +154,7 @@ final class CallDispatcher {
       inbox.getFrozenSenders().setGateOpen(false);
       reachability.setEnabled(false);
       freezeNotices.onGateClosed();
+      updateHoldSampling();
       reportHeldCalls();
     }
   }
@@ -174,6 +172,23 @@ final class CallDispatcher {
         : inbox.getFrozenSenders().findNearestDistance();
   }
 
+  private void updateHoldSampling() {
+    if (hasConfirmedTimeout && gateState == GateState.OPEN && !gate.stepping() && isSenderHeld()) {
+      inbox.getUnconfirmedPolls().startSampling(reachability::isUnreachable, this::listHeldSenders);
+    } else {
+      inbox.getUnconfirmedPolls().stopSampling();
+    }
+  }
+
+  /** The leader does not say which sender {@link #upstreamDelayed} holds. */
+  private List<Integer> listHeldSenders() {
+    return inbox.listOpenSenders(
+        puller ->
+            upstreamDelayed
+                || inbox.getFrozenSenders().isFrozen(puller)
+                || reachability.isUnreachable(puller));
+  }
+
   /** See {@link TaskEndpoint#setUpstreamDelayed}. */
   void setUpstreamDelayed(boolean delayed) {
     if (delayed != upstreamDelayed) {
@@ -188,12 +203,18 @@ final class CallDispatcher {
     freezeNotices.updateRelayedNotice();
   }
 
+  /** See {@link TaskEndpoint#closeChannelsBeforeCommit}. */
+  boolean closeChannelsBeforeCommit() {
+    return gateState == GateState.OPEN && outbox.closeChannelsBeforeCommit(gate.epoch());
+  }
+
   void setReceiveTimeoutListener(Runnable timeoutListener) {
     receiveTimeoutListener = timeoutListener;
   }
 
   void setStoppedByDebugger(boolean stopped) {
     freezeNotices.setStoppedByDebugger(stopped);
+    listener.onDebuggerStopChanged();
   }
 
   private void reportHeldCalls() {
@@ -218,6 +239,8 @@ final class CallDispatcher {
 
   void stopMonitoring() {
     reachability.setEnabled(false);
+    hasConfirmedTimeout = false;
+    updateHoldSampling();
   }
 
   void suspendCalls() {
@@ -259,6 +282,7 @@ final class CallDispatcher {
     timeoutTime.setRunning(!isSenderHeld());
     frozenSenderTime.setRunning(isSenderHeld() && !gate.stepping());
     freezeNotices.updateRelayedNotice();
+    updateHoldSampling();
     for (TaskConnection connection : List.copyOf(calls.keySet())) {
       // A listener that releases a safepoint at once has already dispatched the later calls.
       Call call = calls.get(connection);
@@ -330,10 +354,11 @@ final class CallDispatcher {
 
   /** Ignores {@link #upstreamDelayed}, which would otherwise sustain itself on a cycle. */
   boolean awaitsHeldSender() {
-    return gateState == GateState.OPEN
-        && !gate.stepping()
-        && isAwaitingMessage()
-        && findNearestSenderDistance().isPresent();
+    return freezeNotices.isStoppedByDebugger()
+        || (gateState == GateState.OPEN
+            && !gate.stepping()
+            && isAwaitingMessage()
+            && findNearestSenderDistance().isPresent());
   }
 
   boolean isReceiving() {
@@ -341,7 +366,7 @@ final class CallDispatcher {
   }
 
   boolean hasUnconfirmedTimeout() {
-    return hasUnconfirmedTimeout;
+    return hasUnconfirmedTimeout || inbox.getUnconfirmedPolls().hasUnconfirmedSender();
   }
 
   boolean isPolling() {
@@ -499,7 +524,9 @@ final class CallDispatcher {
       reachability.startMonitoring();
       hasUnconfirmedTimeout |=
           reachability.isUnreachable()
-              || frozenSenderTime.getElapsedNanos() - confirmedHeldNanos > MAX_POLLED_HOLD_NANOS;
+              || frozenSenderTime.getElapsedNanos() - confirmedHeldNanos
+                  > UnconfirmedPolls.MAX_HOLD_NANOS;
+      inbox.getUnconfirmedPolls().recordEmptyPoll();
       return true;
     }
     if (isSenderHeld()) {
@@ -513,6 +540,7 @@ final class CallDispatcher {
       return false;
     }
     hasConfirmedTimeout = true;
+    inbox.getUnconfirmedPolls().recordConfirmedTimeout();
     confirmedHeldNanos = frozenSenderTime.getElapsedNanos();
     return true;
   }

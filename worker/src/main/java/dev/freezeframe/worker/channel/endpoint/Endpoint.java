@@ -279,6 +279,20 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
+  public boolean closeChannelsBeforeCommit() {
+    synchronized (context) {
+      return dispatcher.closeChannelsBeforeCommit();
+    }
+  }
+
+  @Override
+  public boolean hasSenderClosedBeforeCommit() {
+    synchronized (context) {
+      return inbox.hasSenderClosedBeforeCommit();
+    }
+  }
+
+  @Override
   public void restartReceiveTimeouts() {
     synchronized (context) {
       dispatcher.restartReceiveTimeouts();

@@ -57,6 +57,10 @@ final class FreezeNotices {
     }
   }
 
+  boolean isStoppedByDebugger() {
+    return stoppedByDebugger;
+  }
+
   void setStoppedByDebugger(boolean stopped) {
     stoppedByDebugger = stopped;
     updateRelayedNotice();

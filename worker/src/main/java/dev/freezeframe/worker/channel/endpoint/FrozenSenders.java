@@ -36,6 +36,10 @@ final class FrozenSenders {
     return unansweredProbeCounts.isEmpty();
   }
 
+  boolean isFrozen(LogPuller puller) {
+    return distances.containsKey(puller);
+  }
+
   void setGateOpen(boolean open) {
     gateOpen = open;
     scheduleProbe();

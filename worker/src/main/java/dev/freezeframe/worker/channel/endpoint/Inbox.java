@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the channels on which one attempt receives, in round-robin order. */
@@ -46,18 +47,37 @@ final class Inbox {
 
   private final Set<Integer> endedSenders = new HashSet<>();
   private final FrozenSenders frozenSenders;
+  private final UnconfirmedPolls unconfirmedPolls;
   private Map<Integer, String> senderNames = Map.of();
   private @Nullable ReceiveWindow window;
   private Epoch epoch = Epoch.ZERO;
   private Epoch lastEndEpoch = Epoch.ZERO;
   private boolean endConsumed;
   private boolean hasExpiredWait;
+  private boolean hasSenderClosedBeforeCommit;
   private boolean stopped;
 
   Inbox(WorkerContext context, Runnable onDeliverable) {
     this.context = context;
     this.onDeliverable = onDeliverable;
     this.frozenSenders = new FrozenSenders(context, onDeliverable);
+    this.unconfirmedPolls = new UnconfirmedPolls(context);
+  }
+
+  UnconfirmedPolls getUnconfirmedPolls() {
+    return unconfirmedPolls;
+  }
+
+  /** Returns the senders of the open channels that match, and those whose source is unknown. */
+  List<Integer> listOpenSenders(Predicate<LogPuller> filter) {
+    return senderNames.keySet().stream()
+        .filter(sender -> !stopped && !endedSenders.contains(sender))
+        .filter(sender -> !pullers.containsKey(sender) || filter.test(pullers.get(sender)))
+        .toList();
+  }
+
+  boolean hasSenderClosedBeforeCommit() {
+    return hasSenderClosedBeforeCommit;
   }
 
   FrozenSenders getFrozenSenders() {
@@ -135,6 +155,7 @@ final class Inbox {
       if (data.getSenderDisturbed()) {
         disturbedPullers.add(puller);
       }
+      hasSenderClosedBeforeCommit |= data.getClosedBeforeCommit();
       puller.handleData(data, recordCount);
     }
   }
@@ -224,6 +245,7 @@ final class Inbox {
     PrefetchBuffer buffer = puller.getBuffer();
     AttemptId sender = puller.getSender();
     ByteString payload = buffer.takePayload();
+    unconfirmedPolls.confirmSender(sender.getTask());
     if (buffer.getReceivedCount() == 1) {
       consumedPullers.put(sender.getTask(), puller);
     }
@@ -249,6 +271,10 @@ final class Inbox {
               if (endEpoch.isAfter(lastEndEpoch)) {
                 lastEndEpoch = endEpoch;
               }
+              if (puller.getBuffer().isEmpty()) {
+                unconfirmedPolls.confirmSender(puller.getSender().getTask());
+              }
+              frozenSenders.clearFrozen(puller);
             });
     onDeliverable.run();
   }

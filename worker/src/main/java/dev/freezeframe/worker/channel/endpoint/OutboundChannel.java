@@ -29,6 +29,7 @@ final class OutboundChannel {
 
   private boolean senderDisturbed;
   private boolean withheld;
+  private boolean closedBeforeCommit;
 
   OutboundChannel(WorkerContext context, Runnable onDisturbedReceiverReplaced) {
     this.onDisturbedReceiverReplaced = onDisturbedReceiverReplaced;
@@ -49,6 +50,11 @@ final class OutboundChannel {
       closeEpoch = Optional.of(epoch);
       servePull();
     }
+  }
+
+  void closeBeforeCommit(Epoch epoch) {
+    closedBeforeCommit = true;
+    close(epoch);
   }
 
   /**
@@ -160,6 +166,9 @@ final class OutboundChannel {
           context.hasLease()
               ? PullAnswers.createAnswer(pull, read, log.getSizeBytes(), closeEpoch)
               : PullAnswers.createUnavailable(pull);
+      if (closedBeforeCommit) {
+        answer = answer.toBuilder().setClosedBeforeCommit(true).build();
+      }
       answered
           .origin()
           .sendData(senderDisturbed ? answer.toBuilder().setSenderDisturbed(true).build() : answer);

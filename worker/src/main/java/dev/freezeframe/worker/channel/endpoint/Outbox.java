@@ -96,6 +96,14 @@ final class Outbox {
     return Reply.Status.OK;
   }
 
+  /** Returns whether any channel was still open. */
+  boolean closeChannelsBeforeCommit(Epoch epoch) {
+    List<OutboundChannel> openChannels =
+        channels.values().stream().filter(channel -> !channel.isClosed()).toList();
+    openChannels.forEach(channel -> channel.closeBeforeCommit(epoch));
+    return !openChannels.isEmpty();
+  }
+
   /** Tells the receivers how far the nearest frozen task is. See {@link FreezeNotices}. */
   void setFrozenDistance(OptionalInt distance) {
     if (!distance.equals(frozenDistance)) {

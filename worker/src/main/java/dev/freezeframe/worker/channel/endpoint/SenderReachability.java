@@ -68,6 +68,14 @@ final class SenderReachability {
     return isWorkerSilent || isLeaderSilent;
   }
 
+  /** Returns whether {@code puller} is among the channels that cause {@link #isUnreachable}. */
+  boolean isUnreachable(LogPuller puller) {
+    return puller.isSenderUnassigned()
+        ? isLeaderSilent
+        : failedCheckCount >= MAX_FAILED_CHECK_COUNT
+            && pendingGroups.containsKey(puller.listRequiredWorkers());
+  }
+
   /** A disabled monitor sends no probe and keeps its last verdict. */
   void setEnabled(boolean enabled) {
     isEnabled = enabled;

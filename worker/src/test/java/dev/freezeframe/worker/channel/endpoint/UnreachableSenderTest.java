@@ -222,6 +222,40 @@ class UnreachableSenderTest {
     assertThat(receiver.endpoint.hasUnconfirmedTimeout()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pollStaysUnconfirmedUntilTheHeldSenderHasDelivered(boolean isFrozen) {
+    var collector = new FakeTask(cluster, 3, 1, List.of(4, 5, 6), List.of());
+    var heldSender = new FakeTask(cluster, 4, 1, List.of(), List.of(3));
+    var busySender = new FakeTask(cluster, 5, 1, List.of(), List.of(3));
+    var idleSender = new FakeTask(cluster, 6, 1, List.of(), List.of(3));
+    List.of(heldSender, busySender, idleSender).forEach(collector::setLiveSource);
+    collector.call(createReceive(Duration.ZERO));
+    cluster.runPendingEvents();
+    assertThat(collector.replies.remove()).isEqualTo(Reply.Status.TIMEOUT);
+
+    if (isFrozen) {
+      heldSender.freeze(new Epoch(1));
+    } else {
+      cluster.unreachableWorkers.add(FakeCluster.getAddress(4));
+    }
+    for (int index = 0; index < 10; index++) {
+      advanceTime(Duration.ofMillis(400));
+      assertThat(collector.receiveNow()).isEqualTo(Reply.Status.TIMEOUT);
+      busySender.send(3, "other");
+      assertThat(FakeTask.getPayloads(collector.receiveNow())).containsExactly("other");
+    }
+    assertThat(collector.endpoint.hasUnconfirmedTimeout()).isTrue();
+
+    heldSender.resume(new Epoch(1));
+    reconnectSender();
+    advanceTime(TIMEOUT);
+    assertThat(collector.endpoint.hasUnconfirmedTimeout()).isTrue();
+    heldSender.send(3, "row");
+    assertThat(collector.receiveAvailable()).containsExactly("row");
+    assertThat(collector.endpoint.hasUnconfirmedTimeout()).isFalse();
+  }
+
   /** A command is killed only when none of its calls is held. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
