@@ -6,8 +6,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 ## Could lose data or give a wrong answer
 
 - Under `-k`, a test that needs the file of an earlier failed test is reported as failed, although `ctest` passes it.
-- Another sender's message, or the end of the stream, clears a poller's unconfirmed timeout. The simulator takes that flag from the product.
-- A new leader treats no worker as silent for its first 5 s, so it holds no receiver then.
 - Errors of write-back are checked for outputs and logs, but not for copies of inputs or intermediate files.
 - A rerun for hard links is listed as caused by a pause.
 - No AArch64 program has been paused.
