@@ -19,7 +19,8 @@
 - **Fix:** The calls do not tell a patch from a formatter or a counter, but the content does: a repeated patch inserts text directly beside an identical copy (`DuplicatedText`). If an edge that `ninja` would not
   have run has done so, `RepeatedPatches` refuses the whole run before anything is written or recorded. It needs no stored original, so it also covers released records, edited files and unobservable edges.
   Writing the ancestors' results would date them after the edge's output, and the next build would then take the edge for one that `ninja` runs.
+  A second `patch --batch` removes the change instead, which looks like a generator whose input was changed back, so the message in its log counts too.
 - **Cost:** The work of a refused run is lost, except for cached compiles. A generator whose only change is a duplicated line is refused too, until its output is deleted.
 - **Remains:** [changed-patch-applied-over-earlier-one](changed-patch-applied-over-earlier-one.md).
 - **Tests:** `NinjaSourceEditsIT#changedUndeclaredInputDoesNotPatchAVendoredSourceTwice`, `#refusedRunWritesNothingAndTheRestoredSourceIsPatchedOnce`,
-  `#refusedRebuildLeavesTheBuildUpToDateUntilTheOutputIsDeleted`, `#countersLogsAndGeneratorsChangeTheirOwnResults` and `DuplicatedTextTest`.
+  `#refusedRebuildLeavesTheBuildUpToDateUntilTheOutputIsDeleted`, `#rebuildDoesNotReverseAPatch`, `#countersLogsAndGeneratorsChangeTheirOwnResults` and `DuplicatedTextTest`.

@@ -144,15 +144,11 @@ final class BuildResultSelection {
     if (result.getSkipped()) {
       description.setObservations(plan.getPreviousResult().getObservations());
     } else if (result.hasObservations()) {
-      ObservationSet observations = result.getObservations();
-      description.setObservations(observations);
-      if (observations.hasBlob()) {
-        addFile(
-            attempt,
-            result,
-            "observations",
-            FileEntry.newBuilder().setFile(observations.getBlob()));
-      }
+      description.setObservations(result.getObservations());
+      addObservationFile(attempt, result, result.getObservations());
+    } else if (result.hasPartialObservations()) {
+      description.setPartialObservations(result.getPartialObservations());
+      addObservationFile(attempt, result, result.getPartialObservations());
     }
     for (int index = 0; index < outputs.size(); index++) {
       if (outputs.get(index).hasFile()) {
@@ -163,6 +159,14 @@ final class BuildResultSelection {
     if (result.hasLog() && !failed) {
       description.setLogSizeBytes(result.getLog().getSizeBytes());
       addFile(attempt, result, "log", FileEntry.newBuilder().setFile(result.getLog()));
+    }
+  }
+
+  private void addObservationFile(
+      AttemptId attempt, AttemptResult result, ObservationSet observations) {
+    if (observations.hasBlob()) {
+      addFile(
+          attempt, result, "observations", FileEntry.newBuilder().setFile(observations.getBlob()));
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Finds the files that an edge has patched a second time although {@code ninja} would not have run
@@ -35,6 +36,10 @@ public final class RepeatedPatches {
 
   /** As in Git, a file with a NUL among so many leading bytes is binary. */
   private static final int BINARY_PROBE_BYTES = 8000;
+
+  /** A second {@code patch --batch} removes the change of the first, prints this and succeeds. */
+  private static final String REVERSAL_MESSAGE =
+      "Reversed (or previously applied) patch detected!  Assuming -R.";
 
   private static final int MAX_REPORTED_PATH_COUNT = 10;
 
@@ -63,6 +68,7 @@ public final class RepeatedPatches {
   private final SourceGuard guard;
   private final List<StagedResult> results;
   private final Map<String, Set<String>> patchedPathsByEdge = new HashMap<>();
+  private final Map<String, Boolean> reversalsByEdge = new HashMap<>();
 
   /** Each of {@code results} must follow its dependencies, and not be in {@code history} yet. */
   public RepeatedPatches(
@@ -105,7 +111,7 @@ public final class RepeatedPatches {
       return;
     }
     throw new RefusedRunException(
-        "edges that ninja would not have run have inserted text a second time, so no output of the run was written: %s. Make each command skip a file that has its change, or restore the unpatched file (delete one that the edge creates), and repeat this command. To accept the second change, delete the output that names the edge"
+        "edges that ninja would not have run have applied a patch a second time, so no output of the run was written: %s. Make each command skip a file that has its change, or restore the unpatched file, and repeat this command. If that edge creates the file, delete it; if an earlier edge extracts it, use --rebuild. To accept the second change, delete the output that names the edge"
             .formatted(
                 repetitions.entrySet().stream()
                     .limit(MAX_REPORTED_PATH_COUNT)
@@ -158,6 +164,9 @@ public final class RepeatedPatches {
     if (after.isEmpty() || before.isEmpty()) {
       return false;
     }
+    if (hasReversedPatch(write.staged())) {
+      return true;
+    }
     boolean isKnownPatch =
         patchedPathsByEdge
             .computeIfAbsent(write.getWriter(), this::listPatchedPaths)
@@ -172,6 +181,20 @@ public final class RepeatedPatches {
         && !isCopy(write);
   }
 
+  private boolean hasReversedPatch(StagedResult staged) throws IOException {
+    Boolean hasReversed = reversalsByEdge.get(staged.result().getTaskName());
+    if (hasReversed == null) {
+      hasReversed = false;
+      if (staged.result().getLogSizeBytes() > 0) {
+        try (Stream<String> lines = Files.lines(staged.getLogFile(), ISO_8859_1)) {
+          hasReversed = lines.anyMatch(REVERSAL_MESSAGE::equals);
+        }
+      }
+      reversalsByEdge.put(staged.result().getTaskName(), hasReversed);
+    }
+    return hasReversed;
+  }
+
   /** Returns the files that the last execution of {@code edge} has changed and not created. */
   private Set<String> listPatchedPaths(String edge) {
     EdgeRecord record = history.findRecord(edge).orElse(EdgeRecord.getDefaultInstance());
@@ -183,18 +206,14 @@ public final class RepeatedPatches {
   /** Returns whether the writer has read another file with the content that it has written. */
   private static boolean isCopy(Write write) {
     ByteString digest = write.getOutput().getFile().getSha256();
-    return write.staged().observations().orElse(List.of()).stream()
-        .anyMatch(read -> read.getDetail().equals(digest));
+    return write.staged().knownReads().stream().anyMatch(read -> read.getDetail().equals(digest));
   }
 
   /** Returns whether a task has observed {@code path} without writing it. */
   private boolean hasReader(String path) {
     return results.stream()
         .filter(
-            staged ->
-                staged.observations().orElse(List.of()).stream()
-                    .map(Observation::getPath)
-                    .anyMatch(path::equals))
+            staged -> staged.knownReads().stream().map(Observation::getPath).anyMatch(path::equals))
         .anyMatch(
             staged ->
                 staged.result().getOutputsList().stream()

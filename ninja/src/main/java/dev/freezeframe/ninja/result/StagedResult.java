@@ -21,12 +21,14 @@ import java.util.Set;
  *
  * @param depfileInputs the inputs in its depfile
  * @param observations empty unless the task has executed and all of its reads are known
+ * @param knownReads the {@code observations}, or else those reads of an execution that are known
  */
 public record StagedResult(
     EdgeResult result,
     Path stagingDirectory,
     List<String> depfileInputs,
-    Optional<List<Observation>> observations) {
+    Optional<List<Observation>> observations,
+    List<Observation> knownReads) {
   /** Parses the depfile and the observations of {@code result}, and stages its other files. */
   public static StagedResult stageResult(
       EdgeResult result, ReceivedFiles files, BuildGraph graph, ObservationReader reader)
@@ -49,12 +51,17 @@ public record StagedResult(
     }
     files.stageFile(getFileName(result, "log"));
     Optional<List<Observation>> observations = Optional.empty();
+    BlobSource table =
+        (_, output) -> files.readFile(getFileName(result, "observations")).writeTo(output);
     if (!result.getSkipped() && result.hasObservations()) {
-      BlobSource table =
-          (_, output) -> files.readFile(getFileName(result, "observations")).writeTo(output);
       observations = Optional.of(reader.loadObservations(result.getObservations(), table));
     }
-    return new StagedResult(result, files.getStagingDirectory(), depfileInputs, observations);
+    List<Observation> knownReads =
+        observations.isPresent()
+            ? observations.get()
+            : reader.loadObservations(result.getPartialObservations(), table);
+    return new StagedResult(
+        result, files.getStagingDirectory(), depfileInputs, observations, knownReads);
   }
 
   public StagedResult replaceDependencies(List<Integer> dependencies) {
@@ -64,7 +71,8 @@ public record StagedResult(
             result.toBuilder().clearDependencies().addAllDependencies(dependencies).build(),
             stagingDirectory,
             depfileInputs,
-            observations);
+            observations,
+            knownReads);
   }
 
   static boolean isDiscardedDepfile(FileEntry output, EdgePlan edge) {

@@ -163,7 +163,7 @@ record MixedVersions(
     Set<Observation> observations = new HashSet<>();
     List<String> skippedEdges = new ArrayList<>();
     for (StagedResult staged : results) {
-      staged.observations().ifPresent(observations::addAll);
+      observations.addAll(staged.knownReads());
       findSkippedRecord(staged, history)
           .ifPresent(_ -> skippedEdges.add(staged.result().getTaskName()));
     }
@@ -238,10 +238,12 @@ record MixedVersions(
       return reasonsByTask;
     }
     for (StagedResult staged : results) {
-      staged
-          .observations()
-          .or(() -> findSkippedRecord(staged, history).map(history::listObservations))
-          .flatMap(read -> read.stream().filter(namesByRejected::containsKey).findFirst())
+      findSkippedRecord(staged, history)
+          .map(history::listObservations)
+          .orElse(staged.knownReads())
+          .stream()
+          .filter(namesByRejected::containsKey)
+          .findFirst()
           .map(namesByRejected::get)
           .ifPresent(
               name ->

@@ -291,7 +291,6 @@ class ToolchainIT {
 
   /** A connection to a loopback socket makes the reads of a task unobservable. */
   @Test
-  @KnownIssue("unobservable-script-mixes-program-versions")
   void unobservableTasksUseOneVersionOfAProgramThatOnlyAScriptStarts() throws IOException {
     try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       writeScriptEdges(
@@ -303,6 +302,26 @@ class ToolchainIT {
 
       assertThat(readOutputs()).hasSize(1);
     }
+  }
+
+  /** A task that requests a seccomp listener of its own runs again without the worker's filter. */
+  @Test
+  @KnownIssue("unfiltered-script-mixes-program-versions")
+  void unfilteredTasksUseOneVersionOfAProgramThatOnlyAScriptStarts() throws IOException {
+    writeScriptEdges(
+        """
+        python3 -c '
+        import ctypes, platform
+        number = 317 if platform.machine() == "x86_64" else 277
+        empty_program = ctypes.create_string_buffer(16)
+        ctypes.CDLL(None).syscall(number, 1, 8, empty_program)'
+        sleep 1; translate
+        """);
+    restartWorker("worker-1", "new");
+
+    project.runNinja().expectSuccess();
+
+    assertThat(readOutputs()).hasSize(1);
   }
 
   @Test

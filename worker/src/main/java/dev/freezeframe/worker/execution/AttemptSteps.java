@@ -297,6 +297,10 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       AttemptResult result =
           new ResultSaver(
                   attempt, storage.getSaver(), log, endpoint.seal(), collector, observations)
+                  .includePartialObservations(
+                      Terminations.isSuccess(termination) && observations.isEmpty()
+                          ? workspace.collectPartialObservations(specification)
+                          : List.of())
                   .saveResult(
                       termination,
                       new BundleSaver.ReplicaHints(

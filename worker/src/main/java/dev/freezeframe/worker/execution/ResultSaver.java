@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
@@ -42,8 +43,9 @@ final class ResultSaver {
   private final AttemptEndpoint.Sealed endpoint;
   private final Optional<OutputCollector> outputs;
   private final Optional<ObservationSet> observations;
+  private Optional<ObservationSet> partialObservations = Optional.empty();
 
-  /** Holds the table of {@link #observations} unless that is inline. */
+  /** Holds the tables of observations that are not inline. */
   private final ScannedBlobs observationBlobs = new ScannedBlobs();
 
   /** Adds the blobs of a successful attempt's outputs to a sink. */
@@ -92,6 +94,15 @@ final class ResultSaver {
                 ObservationTables.storeObservations(observations.get(), observationBlobs));
   }
 
+  /** Adds the known {@code reads} of a success that has no complete observations. */
+  ResultSaver includePartialObservations(List<Observation> reads) throws IOException {
+    if (!reads.isEmpty()) {
+      partialObservations =
+          Optional.of(ObservationTables.storeObservations(reads, observationBlobs));
+    }
+    return this;
+  }
+
   /** Retries until a success is on two machines, or a failure on at least one. */
   AttemptResult saveResult(Termination termination, BundleSaver.ReplicaHints hints)
       throws IOException, InterruptedException {
@@ -99,7 +110,7 @@ final class ResultSaver {
         && log.getSizeBytes() == 0
         && endpoint.logFiles().isEmpty()
         && findLargeVariables().isEmpty()
-        && observations.filter(ObservationSet::hasBlob).isEmpty()) {
+        && findObservationBlob().isEmpty()) {
       return createResult(termination).setEndpoint(endpoint.state()).build();
     }
     RetryBackoff backoff = new RetryBackoff(attempt, "save outputs");
@@ -115,7 +126,15 @@ final class ResultSaver {
   private AttemptResult.Builder createResult(Termination termination) {
     AttemptResult.Builder result = AttemptResult.newBuilder().setTermination(termination);
     observations.ifPresent(result::setObservations);
+    partialObservations.ifPresent(result::setPartialObservations);
     return result;
+  }
+
+  private Optional<Digest> findObservationBlob() {
+    return observations
+        .or(() -> partialObservations)
+        .filter(ObservationSet::hasBlob)
+        .map(ObservationSet::getBlob);
   }
 
   /** Copies the files into the store, and then tries peers until one has stored them too. */
@@ -147,9 +166,9 @@ final class ResultSaver {
       bundle.addAllEntries(outputs.get().collectOutputs(sink));
       checkOutputListSize(bundle.build());
     }
-    if (result.getObservations().hasBlob()) {
-      bundle.addBlobs(
-          sink.addContent(observationBlobs.readContent(result.getObservations().getBlob())));
+    Optional<Digest> observationBlob = findObservationBlob();
+    if (observationBlob.isPresent()) {
+      bundle.addBlobs(sink.addContent(observationBlobs.readContent(observationBlob.get())));
     }
     if (log.getSizeBytes() > 0) {
       result.setLog(sink.addFile(log.getFile(), log.getSizeBytes()));

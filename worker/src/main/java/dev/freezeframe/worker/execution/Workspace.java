@@ -182,6 +182,17 @@ final class Workspace {
         : Optional.of(observer.observeInputs());
   }
 
+  /** Returns the known reads of an edge for which {@link #collectObservations} returns nothing. */
+  List<Observation> collectPartialObservations(AttemptSpecification specification)
+      throws IOException {
+    return roots.isPresent()
+        ? recorder
+            .orElseThrow()
+            .collectPartialObservations(
+                roots.get().createScope(specification), storage.getDigests())
+        : List.of();
+  }
+
   /** Returns the root of the borrowed tree. Thread-safe. */
   Optional<Path> findScratchDirectory() {
     return scratch.map(ScratchDirectories.Tree::root);

@@ -125,6 +125,24 @@ public final class AccessRecorder implements SystemCallHandler {
   }
 
   /**
+   * Returns what is known of the reads if {@link #collectObservations} has returned nothing. The
+   * attempt may have read more, so these cannot justify a reuse.
+   */
+  public List<Observation> collectPartialObservations(
+      ObservationScope scope, DigestSource hostDigests) {
+    recordingLock.lock();
+    try {
+      var files = new InitialFiles(scope, hostDigests, accesses.size());
+      return new ObservationCollector(files, startTime).collectPartialObservations(accesses);
+    } catch (IOException | RuntimeException e) {
+      LOGGER.info("None of the reads of a task are known: {}", e.getMessage());
+      return List.of();
+    } finally {
+      recordingLock.unlock();
+    }
+  }
+
+  /**
    * Returns whether the task has discarded the content at the absolute {@code path} without reading
    * it. It is false until {@link #collectObservations} has succeeded.
    */
@@ -194,7 +212,6 @@ public final class AccessRecorder implements SystemCallHandler {
     interruptions.recordContinuedCall(listener.getId());
     if (failure.isPresent() && incompletenessReason.isEmpty()) {
       incompletenessReason = failure;
-      accesses.clear();
     }
   }
 
@@ -232,10 +249,10 @@ public final class AccessRecorder implements SystemCallHandler {
       case RENAME, RENAMEAT, RENAMEAT2 -> prepareRename(call, arguments, listener.getThreadId());
       default -> interruptions.recordSignalSource(call, arguments);
     }
-    if (incompletenessReason.isPresent()) {
-      return;
-    }
     if (accesses.size() >= MAX_ACCESS_COUNT) {
+      if (incompletenessReason.isPresent()) {
+        return;
+      }
       throw new UnobservableException("it makes over " + MAX_ACCESS_COUNT + " distinct accesses");
     }
     for (FileAccess decoded : CallDecoder.decodeCall(call, arguments)) {

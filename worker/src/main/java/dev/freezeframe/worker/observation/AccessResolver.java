@@ -75,6 +75,8 @@ final class AccessResolver {
 
   Resolution resolvePath(String path, boolean followsLink) throws IOException {
     followedLinkCount = 0;
+    // A lookup that has thrown leaves its links.
+    linksInProgress.clear();
     int separator = path.lastIndexOf('/');
     String parent = path.substring(0, separator);
     Resolution directory = directories.get(parent);

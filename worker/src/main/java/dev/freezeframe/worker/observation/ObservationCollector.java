@@ -69,6 +69,32 @@ final class ObservationCollector {
         addTree(path);
       }
     }
+    return answerQuestions(resolver);
+  }
+
+  /** Like {@link #collectObservations}, but omits the accesses that cannot be resolved. */
+  List<Observation> collectPartialObservations(SequencedMap<FileAccess, Lookup> accesses)
+      throws IOException {
+    CreatedPaths created;
+    try {
+      created = CreatedPaths.collectPaths(accesses.keySet(), files);
+    } catch (UnobservableException _) {
+      created = CreatedPaths.collectPaths(List.of(), files);
+    }
+    var resolver = new AccessResolver(files, created);
+    for (Map.Entry<FileAccess, Lookup> entry : accesses.entrySet()) {
+      FileAccess access = entry.getKey();
+      try {
+        addAccess(
+            access, entry.getValue(), resolver.resolvePath(access.path(), access.followsLink()));
+      } catch (UnobservableException _) {
+        // The other accesses do not depend on this one.
+      }
+    }
+    return answerQuestions(resolver);
+  }
+
+  private List<Observation> answerQuestions(AccessResolver resolver) throws IOException {
     for (String path : resolver.getTraversedPaths()) {
       addTraversal(path);
     }
