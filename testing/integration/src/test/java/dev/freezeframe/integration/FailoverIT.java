@@ -1,13 +1,13 @@
 package dev.freezeframe.integration;
 
-import dev.freezeframe.fixture.ClusterNode;
-import dev.freezeframe.fixture.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.fixture.ClusterNode;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
