@@ -6,4 +6,4 @@
 - **Fix:** `TouchedInputs` reruns the edge if such a file differs from the published version, and a declared source was touched after the file's last change.
 - **Test:** `NinjaSourceEditsIT#touchedInputRestoresOnlyAFileThatHasChangedBefore`.
 - **Cost:** As with `ninja`, touching that source also overwrites an earlier edit. A build without work reads the times of those sources.
-- **Limit:** The sources of ancestors do not count, since each further one would overwrite more edits. Nor is an edge that also patches an ancestor's files rerun.
+- **Limit:** An edge that also patches an ancestor's files is not rerun.

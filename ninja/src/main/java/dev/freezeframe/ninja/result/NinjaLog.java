@@ -26,10 +26,12 @@ public record NinjaLog(BuildGraph graph) {
   private static final int FIELD_COUNT = 5;
   private static final int START_FIELD = 0;
   private static final int END_FIELD = 1;
+  private static final int MODIFIED_TIME_FIELD = 2;
   private static final int OUTPUT_FIELD = 3;
   private static final int HASH_FIELD = 4;
   private static final String INVALID_HASH = "0";
   private static final String TIME_PATTERN = "\\d{1,10}";
+  private static final String NANOSECONDS_PATTERN = "[1-8]?\\d{1,18}";
 
   /** Returns whether a task, such as a nested {@code ninja}, has written the log itself. */
   public boolean isOutputOf(List<StagedResult> results) {
@@ -42,6 +44,33 @@ public record NinjaLog(BuildGraph graph) {
   /** Returns how long the commands took, by the outputs that {@code ninja} was last to build. */
   Map<String, Duration> readDurations() throws IOException {
     Map<String, Duration> durations = new HashMap<>();
+    readValidLines().forEach((output, fields) -> durations.put(output, getDuration(fields)));
+    return durations;
+  }
+
+  /** Returns, for the same outputs, a time in nanoseconds by which the command had ended. */
+  Map<String, Long> readEndTimes() throws IOException {
+    Map<String, Long> endTimesNanos = new HashMap<>();
+    readValidLines()
+        .forEach(
+            (output, fields) -> {
+              // Depending on the version, it is the time of the start or of the output.
+              String timeNanos = fields[MODIFIED_TIME_FIELD];
+              if (timeNanos.matches(NANOSECONDS_PATTERN)) {
+                endTimesNanos.put(
+                    output, Long.parseLong(timeNanos) + getDuration(fields).toNanos());
+              }
+            });
+    return endTimesNanos;
+  }
+
+  private static Duration getDuration(String[] fields) {
+    return Duration.ofMillis(
+        Long.parseLong(fields[END_FIELD]) - Long.parseLong(fields[START_FIELD]));
+  }
+
+  private Map<String, String[]> readValidLines() throws IOException {
+    Map<String, String[]> fieldsByOutput = new HashMap<>();
     if (Files.isRegularFile(graph.getLogFile())) {
       for (String line :
           new String(Files.readAllBytes(graph.getLogFile()), UTF_8).split("\n", -1)) {
@@ -51,14 +80,11 @@ public record NinjaLog(BuildGraph graph) {
             && fields[END_FIELD].matches(TIME_PATTERN)
             && !fields[OUTPUT_FIELD].isEmpty()
             && !fields[HASH_FIELD].equals(INVALID_HASH)) {
-          durations.put(
-              graph.unifyPath(fields[OUTPUT_FIELD]),
-              Duration.ofMillis(
-                  Long.parseLong(fields[END_FIELD]) - Long.parseLong(fields[START_FIELD])));
+          fieldsByOutput.put(graph.unifyPath(fields[OUTPUT_FIELD]), fields);
         }
       }
     }
-    return durations;
+    return fieldsByOutput;
   }
 
   /** Makes {@code ninja} build again what {@code results} replace, which no longer is its own. */

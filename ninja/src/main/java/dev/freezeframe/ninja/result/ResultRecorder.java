@@ -318,10 +318,11 @@ public final class ResultRecorder {
       return new BuildHistory.NewRecord(record.build(), List.of());
     }
     selectReads(staged.observations().orElseThrow(), outputs, ownFiles, selection);
+    BuildEdge completeEdge = dyndepFiles.completeEdge(edge);
     SourceTreeOutputs sourceOutputs =
         new SourceTreeOutputs(
-            dyndepFiles.completeEdge(edge),
-            staged.depfileInputs(),
+            completeEdge,
+            () -> traceInputs(completeEdge, staged.depfileInputs()),
             graph.getBuildDirectory(),
             files.getSubmittedView().roots(),
             outputs,
@@ -346,7 +347,8 @@ public final class ResultRecorder {
     selection.substitutes().keySet().removeIf(sourceOutputs::isEditable);
     if (record.getPatchedSourcesCount() + record.getRewrittenSourcesCount() > 0) {
       // "git apply" reads the state of the repository, and must not be repeated after a commit.
-      Predicate<Observation> isGitState = read -> read.getPath().contains("/.git/");
+      Predicate<Observation> isGitState =
+          read -> read.getPath().contains("/.git/") && !sourceOutputs.isDeclaredInput(read);
       selection.reads().removeIf(isGitState);
       selection
           .substitutes()
@@ -355,6 +357,16 @@ public final class ResultRecorder {
     }
     selectDeclaredPaths(edge, ownFiles, selection);
     return finishRecord(edge, record, selection);
+  }
+
+  /** Observations have real paths, whereas a manifest may name a file through symbolic links. */
+  private Set<String> traceInputs(BuildEdge edge, List<String> depfileInputs) throws IOException {
+    Set<String> paths = new HashSet<>();
+    for (String input : Stream.concat(edge.inputs().stream(), depfileInputs.stream()).toList()) {
+      paths.add(graph.getBuildDirectory().resolve(input).normalize().toString());
+      observeDeclaredPath(input).forEach(step -> paths.add(step.getPath()));
+    }
+    return paths;
   }
 
   /**
@@ -416,6 +428,9 @@ public final class ResultRecorder {
     for (String output : edge.outputs()) {
       List<Observation> steps = observeDeclaredPath(output);
       for (Observation step : steps) {
+        if (revertedPaths.contains(step.getPath())) {
+          continue;
+        }
         if (!step.equals(steps.getLast())
             || Observations.findDifference(List.of(step), files.getSubmittedView().roots())
                 .isEmpty()) {

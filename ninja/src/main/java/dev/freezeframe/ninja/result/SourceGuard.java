@@ -10,7 +10,7 @@ import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.DyndepFiles;
-import dev.freezeframe.ninja.plan.TouchedInputs;
+import dev.freezeframe.ninja.plan.TouchTimes;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.FileDigests;
@@ -33,8 +33,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Protects the undeclared files among the sources from edges that {@code ninja} would not have run,
- * such as one whose tool has changed. Those may neither discard an edit nor repeat a patch. Not
+ * Protects the files among the sources from edges that {@code ninja} would not have run, such as
+ * one whose tool has changed. Those may neither discard an edit nor repeat a patch. Not
  * thread-safe.
  */
 public final class SourceGuard {
@@ -75,10 +75,13 @@ public final class SourceGuard {
   private final FileView submitted;
   private final List<StagedResult> results;
   private final DeclaredChanges declaredChanges;
+  private final TouchTimes touchTimes;
   private final Map<String, List<Write>> writesByPath = new HashMap<>();
+  private final Map<String, List<Write>> declaredWritesByPath = new HashMap<>();
   private final Map<String, WriterPaths> pathsByWriter = new HashMap<>();
   private @Nullable Set<String> changedEdges;
   private @Nullable Map<String, Duration> ninjaDurations;
+  private @Nullable Map<String, Long> ninjaEndTimesNanos;
 
   /** Each of {@code results} must follow its dependencies, and not be in {@code history} yet. */
   public SourceGuard(
@@ -93,6 +96,7 @@ public final class SourceGuard {
     this.history = history;
     this.submitted = submitted;
     this.results = results;
+    this.touchTimes = new TouchTimes(graph, history);
     this.declaredChanges =
         new DeclaredChanges(
             graph,
@@ -112,12 +116,11 @@ public final class SourceGuard {
         if (output.hasDirectory() && output.getCreated()) {
           replacedDirectories.add(file.toString());
         }
-        if ((isInSourceBuild
-                || !file.startsWith(buildDirectory)
-                || ResultRecorder.isWithinAny(file.toString(), replacedDirectories))
-            && !graph.isGenerated(path)
-            && !dyndepFiles.isImplicitOutput(path)) {
-          writesByPath
+        boolean isDeclared = graph.isGenerated(path) || dyndepFiles.isImplicitOutput(path);
+        if (isInSourceBuild
+            || !file.startsWith(buildDirectory)
+            || (!isDeclared && ResultRecorder.isWithinAny(file.toString(), replacedDirectories))) {
+          (isDeclared ? declaredWritesByPath : writesByPath)
               .computeIfAbsent(file.toString(), _ -> new ArrayList<>())
               .add(new Write(staged, output.toBuilder().setPath(file.toString()).build()));
         }
@@ -132,6 +135,9 @@ public final class SourceGuard {
    */
   Optional<Objection> findObjection(FileEntry original, FileEntry change, FileEntry published)
       throws IOException {
+    if (declaredWritesByPath.containsKey(change.getPath())) {
+      return findObjectionToDeclaredOutput(original, change, published);
+    }
     List<Write> writes = writesByPath.getOrDefault(change.getPath(), List.of());
     if (writes.isEmpty()
         || original.getDeleted()
@@ -156,10 +162,8 @@ public final class SourceGuard {
           && !wouldNinjaRunAny(discarding)
           && !mayBeOutputOfOtherBuild(original, writes)) {
         // An unobservable edge executes in the next build too, so that one cannot use the edit.
-        boolean isObserved =
-            writes.stream().allMatch(write -> write.staged().observations().isPresent());
         return Optional.of(
-            isReverted && isObserved ? Objection.REVERTED_EDIT : Objection.DISCARDED_EDIT);
+            isReverted && areObserved(writes) ? Objection.REVERTED_EDIT : Objection.DISCARDED_EDIT);
       }
     }
     if (replacements.isEmpty()) {
@@ -177,6 +181,37 @@ public final class SourceGuard {
       }
     }
     return Optional.empty();
+  }
+
+  /** As with {@code ninja}, an edit stays until a declared input or the command changes. */
+  private Optional<Objection> findObjectionToDeclaredOutput(
+      FileEntry original, FileEntry change, FileEntry published) throws IOException {
+    List<Write> writes = declaredWritesByPath.getOrDefault(change.getPath(), List.of());
+    if (!original.hasFile()
+        || hasSameContent(original, change)
+        || hasSameContent(original, published)
+        || isCompiledFile(original)
+        || !isNewerThanLastExecution(original, published)
+        || wouldNinjaRunAny(writes)) {
+      return Optional.empty();
+    }
+    return Optional.of(areObserved(writes) ? Objection.REVERTED_EDIT : Objection.DISCARDED_EDIT);
+  }
+
+  /** Returns false for an output that neither tool has built, which {@code ninja} replaces too. */
+  private boolean isNewerThanLastExecution(FileEntry original, FileEntry published)
+      throws IOException {
+    if (ninjaEndTimesNanos == null) {
+      ninjaEndTimesNanos = new NinjaLog(graph).readEndTimes();
+    }
+    Long endTimeNanos = ninjaEndTimesNanos.get(graph.unifyPath(original.getPath()));
+    return endTimeNanos == null
+        ? !published.getDeleted()
+        : original.getModifiedTimeNs() > endTimeNanos + MAX_WRITE_DELAY_NANOS;
+  }
+
+  private static boolean areObserved(List<Write> writes) {
+    return writes.stream().allMatch(write -> write.staged().observations().isPresent());
   }
 
   /**
@@ -275,8 +310,7 @@ public final class SourceGuard {
       changedEdges = declaredChanges.findChangedEdges(results);
     }
     return changedEdges.contains(writer)
-        || TouchedInputs.isTouchedAfter(
-            graph, graph.findProducer(writer).orElseThrow(), Path.of(path));
+        || touchTimes.isTouchedAfter(graph.findProducer(writer).orElseThrow(), Path.of(path));
   }
 
   /**

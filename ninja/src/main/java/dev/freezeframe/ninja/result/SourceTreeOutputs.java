@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What one edge has created or changed among the sources, such as an extracted archive. As with
@@ -27,6 +26,11 @@ import java.util.stream.Stream;
  * directories in which it has once undone an edit.
  */
 final class SourceTreeOutputs {
+  /** Lists the real paths of the edge's declared and depfile inputs, and the links to them. */
+  interface DeclaredInputs {
+    Set<String> listPaths() throws IOException;
+  }
+
   /** A build directory with one of these is also the source directory. */
   private static final List<String> SOURCE_MARKERS = List.of(".git", "CMakeLists.txt");
 
@@ -47,7 +51,7 @@ final class SourceTreeOutputs {
    */
   SourceTreeOutputs(
       BuildEdge edge,
-      List<String> depfileInputs,
+      DeclaredInputs declaredInputs,
       Path buildDirectory,
       FileView files,
       List<FileEntry> outputs,
@@ -103,12 +107,7 @@ final class SourceTreeOutputs {
         }
       }
     }
-    this.inputs =
-        paths.isEmpty()
-            ? Set.of()
-            : resolvePaths(
-                Stream.concat(edge.inputs().stream(), depfileInputs.stream()).toList(),
-                buildDirectory);
+    this.inputs = paths.isEmpty() ? Set.of() : declaredInputs.listPaths();
   }
 
   /** Returns those paths of {@code record} whose content its edge has not taken from elsewhere. */
@@ -151,8 +150,13 @@ final class SourceTreeOutputs {
     String path = observation.getPath();
     return !paths.isEmpty()
         && isWithinAny(path, paths)
-        && !isWithinAny(path, inputs)
+        && !isDeclaredInput(observation)
         && !(observation.getKind() == Observation.Kind.ENTRY && directories.contains(path));
+  }
+
+  /** Is false for every observation if the edge has no {@link #listPaths}. */
+  boolean isDeclaredInput(Observation observation) {
+    return isWithinAny(observation.getPath(), inputs);
   }
 
   private static Map<String, ByteString> collectFileDigests(List<Observation> observations) {

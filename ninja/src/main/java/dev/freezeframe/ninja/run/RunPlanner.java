@@ -11,6 +11,7 @@ import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.plan.PlanBuilder;
 import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.plan.ScratchGlobs;
+import dev.freezeframe.ninja.plan.TouchTimes;
 import dev.freezeframe.ninja.plan.TouchedInputs;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.scan.SourceRoots;
@@ -229,7 +230,7 @@ final class RunPlanner {
         check,
         isHostPath,
         recipes,
-        new TouchedInputs(graph, stateDirectory.getPath(), localFiles),
+        new TouchedInputs(new TouchTimes(graph, history), stateDirectory.getPath(), localFiles),
         options.rebuild(),
         targets);
   }

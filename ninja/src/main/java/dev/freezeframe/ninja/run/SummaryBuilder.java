@@ -7,6 +7,7 @@ import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.plan.RecipeHashes;
+import dev.freezeframe.ninja.plan.TouchTimes;
 import dev.freezeframe.ninja.plan.TouchedInputs;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.BuildSummaries;
@@ -80,6 +81,7 @@ final class SummaryBuilder {
     for (String path : graph.listDyndepFiles()) {
       observePath(path, Observation.Kind.ENTRY);
     }
+    TouchTimes touchTimes = new TouchTimes(graph, history);
     NeededEdges edges =
         new NeededEdges(
             graph,
@@ -87,7 +89,7 @@ final class SummaryBuilder {
             HistoryCheck.assumeNoDifferences(history),
             _ -> true,
             recipes,
-            new TouchedInputs(graph, stateDirectory.getPath(), localFiles),
+            new TouchedInputs(touchTimes, stateDirectory.getPath(), localFiles),
             /* rebuild= */ false,
             graph.resolveTargets(targets));
     if (!edges.listOutdatedEdges().isEmpty()) {
@@ -99,12 +101,11 @@ final class SummaryBuilder {
         return false;
       }
     }
+    List<BuildEdge> sourceWriters = new ArrayList<>();
     List<String> namesWithoutSubstitutes = new ArrayList<>();
     for (BuildEdge edge : edges.getEdges().stream().filter(edges::hasCommand).toList()) {
       if (history.findRecord(edge.getName()).orElseThrow().getSourceTreeOutputsCount() > 0) {
-        for (String source : TouchedInputs.listSources(graph, edge)) {
-          observePath(source, Observation.Kind.TIMESTAMP);
-        }
+        sourceWriters.add(edge);
       }
       Map<Observation, Observation> substitutes = edges.findSubstitutes(edge);
       if (substitutes.isEmpty()) {
@@ -114,6 +115,9 @@ final class SummaryBuilder {
             .listObservations(history.findRecord(edge.getName()).orElseThrow())
             .forEach(recorded -> observations.add(substitutes.getOrDefault(recorded, recorded)));
       }
+    }
+    for (String source : touchTimes.listSources(sourceWriters)) {
+      observePath(source, Observation.Kind.TIMESTAMP);
     }
     observations.addAll(history.collectObservations(namesWithoutSubstitutes));
     return true;

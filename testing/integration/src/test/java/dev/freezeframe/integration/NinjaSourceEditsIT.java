@@ -255,6 +255,96 @@ class NinjaSourceEditsIT {
     assertThat(header).hasContent("main");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"tool.c", "tool.h"})
+  void touchedSourceOfAToolRestoresTheToolsFile(String source) throws IOException {
+    project.writeFile("tool.c", "ma");
+    project.writeFile("tool.h", "in");
+    project.writeManifest(
+        """
+        build tool: sh ../tool.c
+          c = cat ../tool.c ../tool.h > tool && echo tool: ../tool.h > tool.d
+          depfile = tool.d
+        build alias: phony tool
+        build stamp: sh alias
+          c = cp tool ../header && touch stamp
+        """);
+    project.buildTargets();
+    Path header = project.writeFile("header", "feature");
+    assertThat(project.buildTargets()).isEmpty();
+    project.runScript("until [ %1$s -nt header ]; do touch %1$s; done".formatted(source));
+
+    project.buildTargets();
+
+    assertThat(header).hasContent("main");
+  }
+
+  @Test
+  void declaredInputInTheGitDirectoryRerunsAnEdgeThatRewritesASource() throws IOException {
+    project.writeFile(".git/HEAD", "1");
+    Path version = project.writeFile("version", "unknown");
+    project.writeManifest(
+        """
+        build stamp: sh ../.git/HEAD
+          c = (cmp -s ../.git/HEAD ../version || cp ../.git/HEAD ../version) && touch stamp
+        """);
+    project.buildTargets();
+    project.writeFile(".git/HEAD", "2");
+
+    project.buildTargets();
+
+    assertThat(version).hasContent("2");
+  }
+
+  @Test
+  void editOfAnInputBehindASymbolicLinkRerunsItsFormatter() throws IOException {
+    project.writeFile("real/words", "b\na\n");
+    project.runScript("ln -s real link");
+    project.writeManifest(
+        """
+        build table: sh ../link/words
+          c = sort -o ../link/words ../link/words && cp ../link/words table
+        """);
+    project.buildTargets();
+    project.writeFile("real/words", "c\nb\na\n");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("table")).hasContent("a\nb\nc");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editOfADeclaredOutputStaysUntilItsInputChanges(boolean isFirstBuildLocal)
+      throws IOException {
+    project.writeFile("default", "1");
+    project.writeManifest(
+        """
+        build ../config: sh ../default
+          c = cp ../default ../config
+        build product: sh ../config
+          c = cp ../config product
+        """);
+    if (isFirstBuildLocal) {
+      NinjaProject.assumeInstalled("ninja");
+      project.runScript("ninja -C build");
+    } else {
+      project.buildTargets();
+    }
+    Path config = project.writeFile("config", "edited");
+    project.runScript("touch -d '1 hour' config");
+
+    expectConflict(config);
+
+    project.buildTargets();
+    assertThat(project.resolveOutput("product")).hasContent("edited");
+    assertThat(project.buildTargets()).isEmpty();
+    project.writeFile("default", "2");
+    project.runScript("touch config; until [ default -nt config ]; do touch default; done");
+    project.buildTargets();
+    assertThat(project.resolveOutput("product")).hasContent("2");
+  }
+
   @Test
   void formattedEditIsStillAnEdit() throws IOException {
     project.writeFile("style", "1");
