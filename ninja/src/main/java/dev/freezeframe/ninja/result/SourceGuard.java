@@ -116,7 +116,11 @@ public final class SourceGuard {
         if (output.hasDirectory() && output.getCreated()) {
           replacedDirectories.add(file.toString());
         }
-        boolean isDeclared = graph.isGenerated(path) || dyndepFiles.isImplicitOutput(path);
+        // It is a compiler's module, which nobody edits.
+        if (dyndepFiles.isImplicitOutput(path)) {
+          continue;
+        }
+        boolean isDeclared = graph.isGenerated(path);
         if (isInSourceBuild
             || !file.startsWith(buildDirectory)
             || (!isDeclared && ResultRecorder.isWithinAny(file.toString(), replacedDirectories))) {

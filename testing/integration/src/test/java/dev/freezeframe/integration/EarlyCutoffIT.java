@@ -5,6 +5,7 @@ import static dev.freezeframe.fixture.JsonRows.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -67,6 +68,17 @@ class EarlyCutoffIT {
     assertThat(formatRow(run.runJson("explain", "transitive"), "attempt", "decision"))
         .isEqualTo("1 restored");
     assertThat(run.readArtifact("transitive")).isEqualTo("same\n");
+  }
+
+  @Test
+  @KnownIssue("restored-result-skips-breakpoint")
+  void breakpointOnAStaleConsumerIsHit() {
+    TestRun run = runToCompletion();
+    run.runJson("break", "stable");
+
+    run.runJson("restart", "generate");
+
+    assertThat(run.waitUntilFrozen().path("breakpoint_hits")).hasSize(1);
   }
 
   @Test
