@@ -107,7 +107,7 @@ function createDisturbanceCard({ run, extra_retries }) {
     "missing",
     "Disturbed attempts",
     createNote(
-      "A stop may have changed their results, so they were discarded and the tasks run again.",
+      "Their results may be wrong, so they were discarded and the tasks run again.",
     ),
     createTable(["Task", "Attempts", "Last reason"], extra_retries, ({ task, count, reason }) => [
       createTaskLink(run, task),

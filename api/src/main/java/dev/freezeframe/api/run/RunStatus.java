@@ -93,7 +93,7 @@ public record RunStatus(
       @Nullable String source,
       @Nullable String sha256) {}
 
-  /** How often a task ran again because a stop had disturbed it, and how the last stop did. */
+  /** How often a task ran again because an attempt was disturbed, and the last such reason. */
   public record ExtraRetries(String task, int count, @Nullable String reason) {}
 
   public int countTasks(TaskStatus taskStatus) {

@@ -40,7 +40,7 @@ public final class StatusText {
     lines.addAll(Lines.formatSection("Overrides", status.overrides(), StatusText::formatOverride));
     lines.addAll(
         Lines.formatSection(
-            "Run again because a pause could have changed the result",
+            "Run again because the result could have been disturbed",
             status.extraRetries(),
             extra ->
                 extra.task()

@@ -1,11 +1,14 @@
 package dev.freezeframe.integration;
 
 import static dev.freezeframe.fixture.JsonRows.formatRow;
+import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.api.task.TaskExplanation;
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -17,6 +20,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -168,6 +173,61 @@ class ActionCacheIT {
 
     assertThat(project.resolveOutput("count")).hasContent("100000");
     assertThat(explainTask(run, "count")).contains("may have failed a system call");
+    assertThat(cluster.getCli().run("status", run.id()).expectSuccess().stdout())
+        .contains("may have failed a system call")
+        .doesNotContain("pause");
+  }
+
+  @Test
+  @KnownIssue("outside-signal-fails-observed-call")
+  void signalFromOutsideTheTaskFailsNoObservedCall() throws IOException {
+    project.writeFile(
+        "signaled.c",
+        """
+        #include <signal.h>
+        #include <stdio.h>
+        #include <sys/prctl.h>
+        #include <unistd.h>
+        static volatile sig_atomic_t signal_count;
+        static void count_signal(int number) { signal_count++; }
+        int main(void) {
+          sigaction(SIGUSR1, &(struct sigaction){.sa_handler = count_signal}, NULL);
+          prctl(PR_SET_NAME, "awaits-signal");
+          int failure_count = 0;
+          while (signal_count < 100) failure_count += access("/", F_OK) != 0;
+          printf("%d", failure_count);
+        }
+        """);
+    project.writeManifest(
+        """
+        build failures: sh ../signaled.c
+          c = cc ../signaled.c -o signaled && ./signaled > failures
+        """);
+
+    CompletableFuture<?> build = CompletableFuture.supplyAsync(project::buildTargets);
+    waitUntil(
+        "the build has ended",
+        () -> {
+          Object[] pids =
+              Stream.of("worker-1", "worker-2")
+                  .flatMap(worker -> cluster.getProcess(worker).descendants())
+                  .map(ProcessHandle::pid)
+                  .toArray();
+          CommandRunner.forProgram(
+                  "sh",
+                  "-c",
+                  """
+                  for pid; do
+                    grep -qx awaits-signal /proc/$pid/comm && while kill -USR1 $pid; do sleep 0.01; done
+                  done
+                  """,
+                  "sh")
+              .run(pids);
+          return build.isDone();
+        });
+
+    build.join();
+    assertThat(project.resolveOutput("failures")).hasContent("0");
   }
 
   @Test

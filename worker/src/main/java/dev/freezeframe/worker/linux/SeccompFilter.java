@@ -25,6 +25,8 @@ public final class SeccompFilter {
   static final int ARGUMENTS_OFFSET = 16;
 
   private static final int LOAD_WORD = 0x20;
+  private static final int BITWISE_AND = 0x54;
+  private static final int ALL_BITS = -1;
   private static final int JUMP_IF_EQUAL = 0x15;
   private static final int JUMP_IF_GREATER = 0x25;
   private static final long ALLOW = encodeInstruction(0x06, 0, 0, 0x7FFF0000);
@@ -35,8 +37,13 @@ public final class SeccompFilter {
    *
    * @param values unless empty, the only values of the argument at {@code argumentIndex} that are
    *     reported
+   * @param mask the bits of that argument that are compared
    */
-  public record Rule(int number, int argumentIndex, List<Integer> values) {}
+  public record Rule(int number, int argumentIndex, List<Integer> values, int mask) {
+    public Rule(int number, int argumentIndex, List<Integer> values) {
+      this(number, argumentIndex, values, ALL_BITS);
+    }
+  }
 
   private final List<Rule> rules;
   private final MemorySegment program;
@@ -87,6 +94,9 @@ public final class SeccompFilter {
     if (!values.isEmpty()) {
       code.add(
           encodeInstruction(LOAD_WORD, 0, 0, ARGUMENTS_OFFSET + rule.argumentIndex() * Long.BYTES));
+      if (rule.mask() != ALL_BITS) {
+        code.add(encodeInstruction(BITWISE_AND, 0, 0, rule.mask()));
+      }
       for (int index = 0; index < values.size(); index++) {
         int distance = values.size() - index;
         code.add(encodeInstruction(JUMP_IF_EQUAL, distance, 0, values.get(index)));

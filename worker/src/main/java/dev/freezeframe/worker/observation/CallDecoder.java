@@ -101,7 +101,9 @@ final class CallDecoder {
       case LINKAT ->
           addHardLink(arguments.readPathAt(0), arguments.readPathAt(2), arguments.getInteger(4));
       case CONNECT -> LocalServers.checkConnection(arguments);
-      case EXIT_GROUP,
+      case CLONE,
+          CLONE3,
+          EXIT_GROUP,
           FCHDIR,
           KILL,
           PIDFD_SEND_SIGNAL,

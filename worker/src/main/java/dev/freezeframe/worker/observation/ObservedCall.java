@@ -92,6 +92,8 @@ enum ObservedCall {
   // For the AttachmentCounter.
   PTRACE(101, 117),
   // To detect that the filter has failed a call.
+  CLONE(56, 220),
+  CLONE3(435, 435),
   EXIT_GROUP(231, 94),
   FCNTL(72, 25),
   IOCTL(16, 29),
@@ -154,6 +156,9 @@ enum ObservedCall {
           new SeccompFilter.Rule(number, 1, SignalInterruptions.USER_SIGNALS);
       case RT_TGSIGQUEUEINFO, TGKILL ->
           new SeccompFilter.Rule(number, 2, SignalInterruptions.USER_SIGNALS);
+      case CLONE ->
+          new SeccompFilter.Rule(
+              number, 0, SignalInterruptions.USER_SIGNALS, SignalInterruptions.EXIT_SIGNAL_MASK);
       case FCNTL -> new SeccompFilter.Rule(number, 1, List.of(F_SETSIG));
       case IOCTL -> new SeccompFilter.Rule(number, 1, List.of(TIOCSPTLCK));
       case PRCTL -> new SeccompFilter.Rule(number, 0, List.of(PR_SET_PDEATHSIG));

@@ -72,6 +72,12 @@ final class SignalInterruptions {
   /** The offset of {@code sigev_signo} in {@code struct sigevent}. */
   private static final int EVENT_SIGNAL_OFFSET = 8;
 
+  /** {@code CSIGNAL}, the flags of {@code clone} that are the signal for the child's exit. */
+  static final int EXIT_SIGNAL_MASK = 0xff;
+
+  /** The offset of {@code exit_signal} in {@code struct clone_args}. */
+  private static final int EXIT_SIGNAL_OFFSET = 32;
+
   static final List<Integer> HANDLED_SIGNALS =
       Stream.concat(KERNEL_SIGNALS.stream(), USER_SIGNALS.stream()).toList();
 
@@ -121,6 +127,16 @@ final class SignalInterruptions {
     switch (call) {
       case KILL, PIDFD_SEND_SIGNAL, PRCTL, RT_SIGQUEUEINFO, TKILL ->
           possibleSignals.add(arguments.getInteger(1));
+      case CLONE -> possibleSignals.add(arguments.getInteger(0) & EXIT_SIGNAL_MASK);
+      case CLONE3 -> {
+        // Libraries test for the call with a null argument.
+        if (arguments.listener().getArgument(0) != 0) {
+          possibleSignals.add(
+              arguments
+                  .readBytes(0, EXIT_SIGNAL_OFFSET + Integer.BYTES)
+                  .getInt(EXIT_SIGNAL_OFFSET));
+        }
+      }
       case FCNTL -> possibleSignals.add(arguments.getInteger(2));
       case RT_TGSIGQUEUEINFO, TGKILL -> {
         if (!isCallingThread(arguments.getInteger(1), arguments.listener())) {

@@ -181,6 +181,8 @@ class RootObservationTest {
         "SIGURG  | send_urgent_data()",
         "SIGUSR1 | start_timer()",
         "SIGUSR2 | request_io_signal()",
+        "SIGUSR1 | use_clone_exit_signal()",
+        "SIGUSR2 | use_clone3_exit_signal()",
         "SIGINT  | type_interrupts()"
       })
   void detectsACallThatAnySignalHasFailed(

@@ -2,10 +2,12 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -74,6 +76,34 @@ void type_interrupts(void) {
     if (write(master, "\003", 1) != 1) exit(2);
   }
 }
+
+static long call_clone(void) { return syscall(SYS_clone, SIGNAL, 0, 0, 0, 0); }
+
+static long call_clone3(void) {
+  struct clone_args arguments = {.exit_signal = SIGNAL};
+  return syscall(SYS_clone3, &arguments, sizeof arguments);
+}
+
+/* The children exit one after another, once the last has been created. */
+static void start_exiting_children(long (*create_child)(void)) {
+  int ends[2];
+  char byte;
+  if (pipe(ends) != 0) exit(2);
+  for (int index = 1; index <= 200; index++) {
+    if (create_child() == 0) {
+      close(STDOUT_FILENO);
+      close(STDERR_FILENO);
+      close(ends[1]);
+      if (read(ends[0], &byte, 1) == 0) usleep(index * 20000);
+      _exit(0);
+    }
+  }
+  close(ends[1]);
+}
+
+void use_clone_exit_signal(void) { start_exiting_children(call_clone); }
+
+void use_clone3_exit_signal(void) { start_exiting_children(call_clone3); }
 
 int main(void) {
   setsid();
