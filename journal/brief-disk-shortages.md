@@ -29,6 +29,10 @@ A counter of failed writes would make a filter unnecessary. On ext4 (Linux 7.3, 
 compared before and after a `fallocate`, a failed `write` and the deletion. Only `sra_exceeded_retry_limit` counts such failures, and only some. It rose in 12 of 20 combinations:
 never if `fallocate` had left no block, as in the tester's case, and never for writes of 100 bytes. So it was not used.
 
+A `perf_event_open` counter on the tracepoint `raw_syscalls:sys_exit`, with the filter `ret == -28` and inherited by children, was tried in a C program. As root it counted the tester's
+case, and nothing for a clean command. It was not built into the worker. The kernel refused it to `nobody`, also in a user namespace, at the default `perf_event_paranoid` of 2, and the
+systemd unit's worker is such a user. It also counted a write to `/dev/full`, and names no file system, so a test of error handling would never keep its result.
+
 These options were rejected by reasoning, and not built:
 
 - A higher threshold does not help, because `fallocate` takes any amount at once.
@@ -36,5 +40,9 @@ These options were rejected by reasoning, and not built:
 - A check before each call that frees space needs notifications for `close`, `munmap`, `rename` and every exit. Each could then fail with `EINTR`,
   and other programs free space too.
 - inotify and unprivileged fanotify report a change after it has happened, and report no failed call.
-- Seeing the result of each write needs ptrace of every call, or tracepoints, which need root.
+- Seeing the result of each write needs ptrace of every call, and then no task could trace its own processes.
 - A quota or a file system for each attempt needs root too.
+- Failing `fallocate` with `EOPNOTSUPP`, so that glibc writes the blocks and `nr_dirtied` counts them, needs a filter on every task again, and breaks the `fallocate` command.
+- `RLIMIT_FSIZE` limits one file of one task, and kills a program that creates a large sparse file.
+
+No further fix is known for a worker that is not root.

@@ -6,15 +6,11 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 ## Could lose data or give a wrong answer
 
 - Under `-k`, a test that needs the file of an earlier failed test is reported as failed, although `ctest` passes it.
-- Errors of write-back are checked for outputs and logs, but not for copies of inputs or intermediate files.
-- A rerun for hard links is listed as caused by a pause.
 - No AArch64 program has been paused.
 
 ## Could hang or refuse
 
-- The first start after an upgrade from a release without a reserve file may fail on a full disk.
 - A `receive` that is held for a disturbed attempt may hang on a cycle of channels.
 - A Ctrl-C within 5 ms of a session's first `continue` once did not pause the run.
 - Memory has no complete budget for inbound channels on a worker.
-- A signal from outside an observed task, or the exit signal of a raw `clone`, may fail one of its calls with `EINTR` unnoticed.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.

@@ -11,3 +11,4 @@
   and now uses ext4 and five tasks.
 - **Cost:** A `fallocate` of an observed task that exceeds the free space discards the worker's running attempts even if the program has a fallback.
   So do writes to another disk that exceed this one's free space while a check is late.
+- **Left to try:** Nothing for a worker that is not root. For root, a kernel counter of `ENOSPC` results worked in an experiment, but also counts other file systems and `/dev/full`, so it was not adopted.

@@ -6,5 +6,4 @@
 - **Cause:** The worker read the sandbox's file without asking for its write-back error.
 - **Fix:** After reading an output or a log, it calls `sync_file_range` with `SYNC_FILE_RANGE_WAIT_BEFORE`, which reports that error and starts no write. The attempt is then lost.
 - **Test:** `NodeDiskFaultIT#outputWhoseWritebackHasFailedIsNotSaved`.
-- **Not covered:** The error is kept in the inode, so it is gone if the inode is evicted too, or if the task's own `fsync` has received it. Copies of inputs, layers and the task's
-  intermediate files are not checked. Only `syncfs` reports the errors of a whole file system, and one for each attempt would write out every temporary file on the disk.
+- **Other files:** See `failed-writeback-feeds-zeros-to-task`.

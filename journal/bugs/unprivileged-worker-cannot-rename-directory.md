@@ -6,5 +6,5 @@
 - **Fix:** While the call waits in the seccomp filter, `DirectoryCopyUp` rebuilds the directory in the upper layer from hard links. If that
   fails, the attempt runs again without the filter.
 - **Test:** `NinjaFilesIT#undeclaredChangesWorkForAnOrdinaryUser`
-- **Cost and limits:** The tree is copied, and a process that has one of its directories open keeps the old, empty one. A task that runs
+- **Cost and limits:** The tree is copied, and a process that has one of its directories open keeps the old, empty one (`unprivileged-rename-empties-working-directory`). A task that runs
   without the filter still gets `EXDEV`.

@@ -9,4 +9,4 @@
 - **Cost:** 18 further signals whose `sigaction` waits for the worker. A program with a pseudo-terminal and Python's handler for SIGINT
   runs again, unobserved, if any of its task's calls was interrupted.
 - **Test:** `RootObservationTest#detectsACallThatAnySignalHasFailed` and `#signalThatAThreadRaisesItselfFailsNoCall`
-- **Not covered:** A signal from outside the task, and an exit signal other than SIGCHLD in a raw `clone`.
+- **Not covered:** `outside-signal-fails-observed-call`. See also `clone-exit-signal-fails-observed-call`.

@@ -5,4 +5,4 @@
 - **Cause:** The trial mount of an overlay and several directories need blocks.
 - **Fix:** A worker keeps a file of 1 MiB (`StartupReserve`), which it deletes before those steps and writes again after them.
 - **Test:** `FullWorkerIT#theFullWorkerStartsAndServesItsCopies`.
-- **Cost:** The first start, and the first after an upgrade from a release without that file, still need the space.
+- **Cost:** The very first start still needs the space. For an upgrade, see `first-start-after-upgrade-fails-on-full-disk`.

@@ -87,6 +87,46 @@ class FullWorkerIT {
     }
   }
 
+  /** The layers leave more than the headroom free, so no periodic check deletes them. */
+  @Test
+  void unusedLayersMakeRoomForATask() throws IOException {
+    try (TestCluster cluster =
+            new TestCluster("--coordinators", 1, "--workers", 2, "--slots", 1).start();
+        FaultyDisk disk = mountDisk(cluster)) {
+      Path markerDirectory = cluster.createDirectory("markers");
+      NinjaProject project = new NinjaProject(cluster);
+      // The store keeps one copy of these files, and the layer all of them.
+      for (int index = 0; index < 30; index++) {
+        project.writeFile("asset-" + index, "x".repeat(2 << 20));
+      }
+      // Each edge waits for the other, so each worker executes one.
+      project.writeManifest(
+          """
+          rule meet
+            command = touch $out %1$s/$out; until [ -e %1$s/a -a -e %1$s/b ]; do sleep 0.1; done
+          build a: meet ../asset-0
+          build b: meet ../asset-0
+          """
+              .formatted(markerDirectory));
+      project.buildTargets();
+      cluster.terminateNode("worker-2");
+      long freeBytes = disk.getMountPoint().toFile().getUsableSpace();
+      assertThat(freeBytes).as("the space that the layer leaves").isLessThan(90 << 20);
+      long requiredBytes = freeBytes + (10 << 20);
+      Path marker = markerDirectory.resolve("allocated");
+      TestWorkflow workflow = cluster.createWorkflow();
+      workflow.addTask(
+          "large", "fallocate -l %d file && touch %s".formatted(requiredBytes, marker));
+
+      TestRun run = workflow.submit();
+
+      waitUntil(
+          "the task has had its space, or has failed",
+          () -> Files.exists(marker) || run.getState().equals("failed"));
+      assertThat(marker).exists();
+    }
+  }
+
   /** The first two releases kept no reserve. */
   @Test
   void workerWithoutAStartupReserveStartsOnAFullDisk() throws IOException {

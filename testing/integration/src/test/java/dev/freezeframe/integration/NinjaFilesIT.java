@@ -156,6 +156,26 @@ class NinjaFilesIT {
   }
 
   @Test
+  void renameOfTheWorkingDirectoryGivesNoEmptyListingForAnOrdinaryUser() throws IOException {
+    try (TestCluster unprivileged = startUnprivilegedCluster()) {
+      NinjaProject other = new NinjaProject(unprivileged);
+      other.writeManifest(
+          """
+          build staged: sh
+            c = mkdir old && touch old/file staged
+          build listing: sh staged
+            c = (cd old && mv ../old ../new && ls) > listing
+          """);
+      other.runScript("chmod -R a+rwX .");
+
+      var result = other.runNinja();
+
+      assertThat(result.exitCode()).isNotZero();
+      assertThat(result.stdout()).contains("leave that directory first");
+    }
+  }
+
+  @Test
   void ordinaryUserCanLeaveAnUnreadableDirectory() throws IOException {
     try (TestCluster unprivileged = startUnprivilegedCluster()) {
       NinjaProject other = new NinjaProject(unprivileged);

@@ -31,6 +31,9 @@ final class DiskContention {
 
     /** Returns what a file counts as at least, which is much if inodes are scarcer than blocks. */
     long getMinFileBytes();
+
+    /** Deletes what the worker keeps only to save time. Blocks. */
+    default void reclaimSpace() {}
   }
 
   /** After this time the attempt is lost, so that the scheduler can try another worker. */
@@ -183,6 +186,7 @@ final class DiskContention {
    */
   Termination concludeShortage(
       DiskUser user, Termination reported, long refusedBytes, boolean isSender) {
+    disk.reclaimSpace();
     Map<AttemptId, Long> holders = measureUsers();
     long unclaimedBytes = disk.measureFreeBytes() + holders.getOrDefault(user.attempt, 0L);
     holders

@@ -65,6 +65,7 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
 
   private final StoreSpace space;
   private final Path directory;
+  private final Runnable spaceReclaimer;
   private final DiskContention contention = new DiskContention(this, DiskContention.WAIT_TIMEOUT);
   private final BackgroundLoop loop =
       new BackgroundLoop(Thread.ofVirtual().name("disk-monitor"), this::checkSpace);
@@ -90,7 +91,8 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   private volatile long lastNearlyFullNanos = System.nanoTime();
   private volatile long lastBelowHeadroomNanos = lastNearlyFullNanos;
 
-  DiskMonitor(StoreSpace space, Path directory) throws IOException {
+  DiskMonitor(StoreSpace space, Path directory, Runnable spaceReclaimer) throws IOException {
+    this.spaceReclaimer = spaceReclaimer;
     this.space = space;
     this.directory = directory;
     this.countsWrites = !Files.getFileStore(directory).type().equals("tmpfs");
@@ -223,6 +225,11 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
     if (probeLacksSpace) {
       recordUnseenShortage(startNanos);
     }
+  }
+
+  @Override
+  public void reclaimSpace() {
+    spaceReclaimer.run();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.linux.SpawnActions;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import java.io.IOException;
@@ -42,7 +43,11 @@ final class Terminations {
           createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
       case SandboxExit.SetupFailed(String message) ->
           mentionsFullDisk(message)
-                  || mentionsAny(message, "Too many open files", "Input/output error")
+                  || mentionsAny(
+                      message,
+                      "Too many open files",
+                      "Input/output error",
+                      SpawnActions.HOST_ENTRY_ACTION)
               ? createWorkerFailure(message)
               : createFailure(Termination.Cause.SETUP_FAILED, message);
     };

@@ -69,9 +69,9 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
             dataDirectory.resolve("blobs"), config.diskQuotaBytes(), new LinuxFileAdvisor());
     this.pins = new PinnedBundles(store, incarnation, leader::reportDamage);
     this.fetcher = new BlobFetcher(store, client, config.address());
-    this.diskMonitor = new DiskMonitor(store.getSpace(), dataDirectory);
     this.saver = new BundleSaver(store, pins, client, leader, config.address());
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
+    this.diskMonitor = new DiskMonitor(store.getSpace(), dataDirectory, layers::reclaimSpace);
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins, incarnation);
     this.scrubber =
         new BackgroundLoop(Thread.ofVirtual().name("scrubber"), new Scrubber(store, pins)::runStep);

@@ -115,6 +115,12 @@ final class Workspace {
    */
   void checkOutputs() throws IOException {
     privateDirectory.orElseThrow().checkOutputs(privateOutputs);
+    Optional<String> detachedPath = recorder.flatMap(AccessRecorder::findDetachedDirectory);
+    if (detachedPath.isPresent()) {
+      throw new InvalidTreeException(
+          "the command renamed %s while a process was in it or had it open, and on a worker that is not root that process then finds it empty; leave that directory first"
+              .formatted(detachedPath.get()));
+    }
     Optional<String> reason = recorder.flatMap(AccessRecorder::findIncompletenessReason);
     if (reason.isPresent() && roots.isPresent() && roots.get().hasCompiledNothing()) {
       throw new InvalidTreeException(

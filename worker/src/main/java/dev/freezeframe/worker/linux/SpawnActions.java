@@ -2,10 +2,12 @@ package dev.freezeframe.worker.linux;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.math.BigInteger;
+import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -35,6 +37,9 @@ public final class SpawnActions {
 
   /** The flags {@code nosuid}, {@code nodev} and {@code noexec}. */
   public static final int MOUNT_DATA_ONLY = 0x2 | 0x4 | 0x8;
+
+  /** Occurs in the error of {@link #bindHostEntry}, for which a task is not at fault. */
+  public static final String HOST_ENTRY_ACTION = "mount the host's entry";
 
   /** Adds actions. */
   @FunctionalInterface
@@ -156,6 +161,29 @@ public final class SpawnActions {
   public void bindMount(Path source, Path target) throws IOException {
     addMountCall(
         "mount " + source + " on " + target, source.toString(), target, "", MS_BIND | MS_REC, "");
+  }
+
+  /**
+   * Like {@link #bindMount}, for absolute paths with any bytes. A directory that has been deleted
+   * stays empty.
+   */
+  public void bindHostEntry(Path source, Path target, boolean isDirectory) {
+    chain.addCheckedCall(
+        HOST_ENTRY_ACTION + " " + source,
+        /* returnsOnSuccess= */ true,
+        isDirectory ? ErrnoException.ENOENT : 0,
+        SystemCall.FUNCTION,
+        SystemCall.MOUNT.prependNumber(
+            allocatePathBytes(source), allocatePathBytes(target), 0, MS_BIND | MS_REC, 0));
+  }
+
+  /** Only the URI of a path exposes bytes that are not UTF-8. */
+  private long allocatePathBytes(Path path) {
+    String encodedPath = path.toUri().getRawPath().replace("+", "%2B");
+    return chain
+        .getArena()
+        .allocateFrom(URLDecoder.decode(encodedPath, ISO_8859_1), ISO_8859_1)
+        .address();
   }
 
   /** Makes the directory or file {@code target} appear empty, unless it has been deleted. */

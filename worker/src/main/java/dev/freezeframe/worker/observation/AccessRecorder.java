@@ -168,6 +168,16 @@ public final class AccessRecorder implements SystemCallHandler {
     }
   }
 
+  /** See {@link DirectoryCopyUp#findDetachedPath}. The sandbox must have exited. */
+  public Optional<String> findDetachedDirectory() {
+    recordingLock.lock();
+    try {
+      return copyUp.findDetachedPath();
+    } finally {
+      recordingLock.unlock();
+    }
+  }
+
   /** Returns why the accesses are incomplete, if they are. The sandbox must have exited. */
   public Optional<String> findIncompletenessReason() {
     recordingLock.lock();

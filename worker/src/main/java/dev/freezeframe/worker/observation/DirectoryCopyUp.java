@@ -12,6 +12,8 @@ import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +39,7 @@ final class DirectoryCopyUp {
   private @Nullable Set<Object> devices;
 
   private boolean hasDamagedDirectory;
+  private Optional<String> detachedPath = Optional.empty();
 
   DirectoryCopyUp(List<String> roots) {
     this.roots = roots;
@@ -45,6 +48,11 @@ final class DirectoryCopyUp {
   /** Returns whether a failure has left the task with a part of a directory. */
   boolean hasDamagedDirectory() {
     return hasDamagedDirectory;
+  }
+
+  /** Returns a renamed directory whose old, empty tree a process of the task was left with. */
+  Optional<String> findDetachedPath() {
+    return detachedPath;
   }
 
   /** After an exception the call proceeds, and may fail with {@code EXDEV}. */
@@ -62,7 +70,7 @@ final class DirectoryCopyUp {
         String name = source.getFileName().toString();
         if (isOnOverlay(parent)
             && Files.isDirectory(parent.getProcPath().resolve(name), NOFOLLOW_LINKS)) {
-          copyUpDirectory(parent, name);
+          copyUpDirectory(parent, name, path, threadId);
         }
       }
     }
@@ -82,7 +90,8 @@ final class DirectoryCopyUp {
     return found;
   }
 
-  private void copyUpDirectory(Descriptor parent, String name) throws IOException {
+  private void copyUpDirectory(Descriptor parent, String name, String path, int threadId)
+      throws IOException {
     Path original = parent.getProcPath().resolve(name);
     String copyName = ".freezeframe-" + UUID.randomUUID();
     Path copy = parent.getProcPath().resolve(copyName);
@@ -92,10 +101,49 @@ final class DirectoryCopyUp {
     } catch (AtomicMoveNotSupportedException _) {
       hasDamagedDirectory = true;
       linkTree(parent, name, parent, copyName, 0);
+      Set<Object> earlierKeys = listDeletedDirectoriesInUse(threadId);
       deleteTree(parent, name, 0);
+      if (!earlierKeys.containsAll(listDeletedDirectoriesInUse(threadId))) {
+        detachedPath = Optional.of(path);
+      }
     }
     Files.move(copy, original, StandardCopyOption.ATOMIC_MOVE);
     hasDamagedDirectory = false;
+  }
+
+  /**
+   * Returns the file keys of the deleted directories that the sandbox's processes are in or have
+   * open.
+   */
+  private Set<Object> listDeletedDirectoriesInUse(int threadId) throws IOException {
+    Set<Object> fileKeys = new HashSet<>();
+    for (Path process : LocalFiles.listChildren(Path.of("/proc/" + threadId + "/root/proc"))) {
+      if (!process.getFileName().toString().matches("\\d+")) {
+        continue;
+      }
+      List<Path> links = new ArrayList<>(List.of(process.resolve("cwd")));
+      try {
+        links.addAll(LocalFiles.listChildren(process.resolve("fd")));
+      } catch (IOException _) {
+        // The process has exited, or forbids inspection.
+      }
+      links.forEach(link -> findDeletedDirectory(link).ifPresent(fileKeys::add));
+    }
+    return fileKeys;
+  }
+
+  private Optional<Object> findDeletedDirectory(Path link) {
+    try {
+      if (Files.readSymbolicLink(link).toString().endsWith(" (deleted)")
+          && devices != null
+          && devices.contains(Files.getAttribute(link, "unix:dev"))) {
+        var attributes = Files.readAttributes(link, BasicFileAttributes.class);
+        return attributes.isDirectory() ? Optional.of(attributes.fileKey()) : Optional.empty();
+      }
+    } catch (IOException _) {
+      // The descriptor has been closed, or its process has exited or forbids inspection.
+    }
+    return Optional.empty();
   }
 
   /** The kernel copies each file up when it gets its second name. */

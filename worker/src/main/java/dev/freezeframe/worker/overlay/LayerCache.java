@@ -303,9 +303,20 @@ public final class LayerCache {
     }
   }
 
+  /** Deletes every layer that no attempt uses, for an attempt that has lacked space. */
+  public void reclaimSpace() {
+    deleteUnusedLayers(0);
+    // The bases of those layers.
+    deleteUnusedLayers(0);
+  }
+
   private void deleteUnusedLayers() {
+    deleteUnusedLayers(isLowOnSpace() ? 0 : MAX_UNUSED_LAYERS);
+  }
+
+  private void deleteUnusedLayers(int maxRetainedCount) {
     try {
-      for (CacheEntry layer : removeUnusedLayers(isLowOnSpace() ? 0 : MAX_UNUSED_LAYERS)) {
+      for (CacheEntry layer : removeUnusedLayers(maxRetainedCount)) {
         layer.deleteFiles();
       }
     } catch (IOException e) {

@@ -41,6 +41,8 @@ final class MountPlanner implements AutoCloseable {
   private static final Pattern OVERLAY_SEPARATORS = Pattern.compile("[,:\"\\\\]");
   private static final int MAX_OPTION_BYTES = 4095;
 
+  private record StagedSkeleton(Path path, Set<MountPoints.Entry> entries) {}
+
   private final Path dataDirectory;
   private final LauncherOptions.HiddenPaths hiddenPaths;
   private final MountPoints mountPoints;
@@ -90,12 +92,14 @@ final class MountPlanner implements AutoCloseable {
             overlay.target().normalize(), stagedOverlay.resolve(overlay.subdirectory()));
       }
     }
-    Map<Path, Path> skeletonByDirectory = stageSkeletons(table, overlayByTarget.keySet());
+    Map<Path, StagedSkeleton> skeletonByDirectory = stageSkeletons(table, overlayByTarget.keySet());
     hidePaths(table);
     isolateJvmStatistics(table);
     table.addProcfs(Path.of("/proc"));
     attachOverlays(table, overlayByTarget, skeletonByDirectory);
-    Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT)).ifPresent(table::addRootChange);
+    Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT))
+        .map(StagedSkeleton::path)
+        .ifPresent(table::addRootChange);
     return table;
   }
 
@@ -110,12 +114,14 @@ final class MountPlanner implements AutoCloseable {
     }
   }
 
-  private Map<Path, Path> stageSkeletons(MountTable table, Set<Path> targets) throws IOException {
-    Map<Path, Path> skeletonByDirectory = new TreeMap<>();
+  private Map<Path, StagedSkeleton> stageSkeletons(MountTable table, Set<Path> targets)
+      throws IOException {
+    Map<Path, StagedSkeleton> skeletonByDirectory = new TreeMap<>();
     for (MountPoints.Skeleton skeleton : mountPoints.prepareTargets(targets)) {
       Path stagedSkeleton = SANDBOX_ROOT.resolve(".skeleton-" + skeletonByDirectory.size());
       table.addBindMount(skeleton.hostDirectory(), table.addDirectory(stagedSkeleton));
-      skeletonByDirectory.put(skeleton.replacedDirectory(), stagedSkeleton);
+      skeletonByDirectory.put(
+          skeleton.replacedDirectory(), new StagedSkeleton(stagedSkeleton, skeleton.entries()));
     }
     return skeletonByDirectory;
   }
@@ -148,15 +154,20 @@ final class MountPlanner implements AutoCloseable {
   }
 
   private static void attachOverlays(
-      MountTable table, Map<Path, Path> overlayByTarget, Map<Path, Path> skeletonByDirectory)
-      throws IOException {
-    Path root = skeletonByDirectory.getOrDefault(FILE_SYSTEM_ROOT, FILE_SYSTEM_ROOT);
-    for (Map.Entry<Path, Path> entry : skeletonByDirectory.entrySet()) {
+      MountTable table,
+      Map<Path, Path> overlayByTarget,
+      Map<Path, StagedSkeleton> skeletonByDirectory) {
+    Path root =
+        Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT))
+            .map(StagedSkeleton::path)
+            .orElse(FILE_SYSTEM_ROOT);
+    for (Map.Entry<Path, StagedSkeleton> entry : skeletonByDirectory.entrySet()) {
       Path directory = entry.getKey();
-      Path skeleton = entry.getValue();
-      for (Path child : MountPoints.listChildren(directory)) {
-        if (!Files.isSymbolicLink(child)) {
-          table.addBindMount(child, skeleton.resolve(child.getFileName()));
+      Path skeleton = entry.getValue().path();
+      for (MountPoints.Entry child : entry.getValue().entries()) {
+        if (child.linkTarget().isEmpty()) {
+          table.addHostEntry(
+              directory.resolve(child.name()), skeleton.resolve(child.name()), child.isDirectory());
         }
       }
       if (!directory.equals(FILE_SYSTEM_ROOT)) {

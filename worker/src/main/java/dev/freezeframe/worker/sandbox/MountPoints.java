@@ -6,7 +6,9 @@ import dev.freezeframe.files.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,14 +18,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Provides mount points for overlay targets that do not exist on this machine.
  *
  * <p>Below a writable directory such as {@code /tmp}, which must stay shared with the host, the
- * target is created on the host as an empty directory. A directory that the worker cannot write is
- * replaced inside the sandbox by a {@link Skeleton}.
+ * target is created on the host as an empty directory. A directory that the worker cannot write, or
+ * that has a dangling link in the way, is replaced inside the sandbox by a {@link Skeleton}.
  */
 final class MountPoints {
   /** Where the old root goes when a skeleton replaces it. */
@@ -33,9 +34,9 @@ final class MountPoints {
    * A directory with a mount point for every entry of {@code replacedDirectory} and for the targets
    * that are missing below it.
    */
-  record Skeleton(Path replacedDirectory, Path hostDirectory) {}
+  record Skeleton(Path replacedDirectory, Path hostDirectory, Set<Entry> entries) {}
 
-  private record Entry(Path name, Optional<Path> linkTarget, boolean isDirectory) {}
+  record Entry(Path name, Optional<Path> linkTarget, boolean isDirectory) {}
 
   private record Listing(Path directory, Set<Entry> entries) {}
 
@@ -43,13 +44,20 @@ final class MountPoints {
 
   private final Path stateDirectory;
   private final Predicate<Path> isWritable;
+  private final Predicate<Path> isReadable;
   private final Map<Listing, Skeleton> skeletonsByListing = new HashMap<>();
 
-  /** Deletes the skeletons of earlier processes. */
   MountPoints(Path stateDirectory, Predicate<Path> isWritable) throws IOException {
+    this(stateDirectory, isWritable, Files::isReadable);
+  }
+
+  /** Deletes the skeletons of earlier processes. */
+  MountPoints(Path stateDirectory, Predicate<Path> isWritable, Predicate<Path> isReadable)
+      throws IOException {
+    this.isReadable = isReadable;
     this.stateDirectory = stateDirectory;
     this.isWritable = isWritable;
-    for (Path child : listChildren(stateDirectory)) {
+    for (Path child : LocalFiles.listChildren(stateDirectory)) {
       if (child.getFileName().toString().startsWith(SKELETON_PREFIX)) {
         LocalFiles.deleteRecursively(child);
       }
@@ -58,7 +66,7 @@ final class MountPoints {
 
   /** Creates the missing mount points, and returns the skeletons that they need. */
   synchronized Set<Skeleton> prepareTargets(Set<Path> targets) throws IOException {
-    Set<Skeleton> skeletons = new HashSet<>();
+    Map<Path, List<Path>> targetsByAncestor = new HashMap<>();
     for (Path target : targets) {
       boolean nested =
           targets.stream().anyMatch(other -> !other.equals(target) && target.startsWith(other));
@@ -69,49 +77,78 @@ final class MountPoints {
       while (!Files.exists(ancestor)) {
         ancestor = requireNonNull(ancestor.getParent(), "An overlay target must be absolute");
       }
-      if (isWritable.test(ancestor)) {
+      if (isWritable.test(ancestor) && !Files.isSymbolicLink(resolveChild(ancestor, target))) {
         Files.createDirectories(target);
       } else {
-        Skeleton skeleton = prepareSkeleton(ancestor);
-        Files.createDirectories(skeleton.hostDirectory().resolve(ancestor.relativize(target)));
-        skeletons.add(skeleton);
+        targetsByAncestor.computeIfAbsent(ancestor, _ -> new ArrayList<>()).add(target);
       }
+    }
+    Set<Skeleton> skeletons = new HashSet<>();
+    for (Map.Entry<Path, List<Path>> group : targetsByAncestor.entrySet()) {
+      skeletons.add(prepareSkeleton(group.getKey(), group.getValue()));
     }
     return skeletons;
   }
 
-  /** Returns the entries of {@code directory}, or none if the worker may not list them. */
-  static List<Path> listChildren(Path directory) throws IOException {
-    if (!Files.isReadable(directory) || !Files.isExecutable(directory)) {
-      return List.of();
-    }
-    try (Stream<Path> children = Files.list(directory)) {
-      return children.toList();
-    }
+  /** Returns the child of {@code ancestor} that leads to {@code target}. */
+  private static Path resolveChild(Path ancestor, Path target) {
+    return ancestor.resolve(target.getName(ancestor.getNameCount()));
   }
 
   /**
    * Returns a skeleton with the present entries of {@code directory}. Running tasks may have
    * mounted an earlier one, so other entries get another skeleton.
    */
-  private Skeleton prepareSkeleton(Path directory) throws IOException {
-    List<Entry> entries = new ArrayList<>();
-    for (Path child : listChildren(directory)) {
-      entries.add(
-          new Entry(
-              child.getFileName(),
-              Files.isSymbolicLink(child)
-                  ? Optional.of(Files.readSymbolicLink(child))
-                  : Optional.empty(),
-              Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)));
+  private Skeleton prepareSkeleton(Path directory, List<Path> targets) throws IOException {
+    Set<Entry> entries = new HashSet<>();
+    for (Path child : listAccessibleChildren(directory, targets.getFirst())) {
+      // A dangling link in the way of a target is replaced.
+      if (targets.stream().noneMatch(target -> target.startsWith(child))) {
+        readEntry(child).ifPresent(entries::add);
+      }
     }
-    Listing listing = new Listing(directory, Set.copyOf(entries));
+    Listing listing = new Listing(directory, entries);
     Skeleton skeleton = skeletonsByListing.get(listing);
     if (skeleton == null) {
-      skeleton = new Skeleton(directory, createSkeletonDirectory(listing));
+      skeleton = new Skeleton(directory, createSkeletonDirectory(listing), entries);
       skeletonsByListing.put(listing, skeleton);
     }
+    for (Path target : targets) {
+      Files.createDirectories(skeleton.hostDirectory().resolve(directory.relativize(target)));
+    }
     return skeleton;
+  }
+
+  /** Refuses a directory whose entries a task could reach, but a skeleton would hide. */
+  private List<Path> listAccessibleChildren(Path directory, Path target) throws IOException {
+    if (!Files.isExecutable(directory)) {
+      return List.of();
+    }
+    if (!isReadable.test(directory)) {
+      throw new IOException(
+          ("the worker lacks the directory %s and may not list %s, so it cannot provide both to a"
+                  + " task; create the first as an empty directory on the worker, or make the second"
+                  + " readable")
+              .formatted(target, directory));
+    }
+    return LocalFiles.listChildren(directory);
+  }
+
+  /** Returns nothing if {@code path} has been deleted. */
+  private static Optional<Entry> readEntry(Path path) throws IOException {
+    try {
+      var attributes =
+          Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      return Optional.of(
+          new Entry(
+              path.getFileName(),
+              attributes.isSymbolicLink()
+                  ? Optional.of(Files.readSymbolicLink(path))
+                  : Optional.empty(),
+              attributes.isDirectory()));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
   }
 
   private Path createSkeletonDirectory(Listing listing) throws IOException {

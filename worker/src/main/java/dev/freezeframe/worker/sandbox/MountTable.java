@@ -50,6 +50,10 @@ final class MountTable {
     steps.add(actions -> actions.bindMount(source.toAbsolutePath(), target));
   }
 
+  void addHostEntry(Path source, Path target, boolean isDirectory) {
+    steps.add(actions -> actions.bindHostEntry(source, target, isDirectory));
+  }
+
   void addRootChange(Path newRoot) {
     steps.add(actions -> actions.pivotRoot(newRoot, newRoot.resolve(MountPoints.OLD_ROOT_NAME)));
   }

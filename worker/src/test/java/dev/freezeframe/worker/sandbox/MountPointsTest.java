@@ -1,11 +1,15 @@
 package dev.freezeframe.worker.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.files.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +44,63 @@ class MountPointsTest {
     var _ = new MountPoints(stateDirectory, _ -> false);
 
     assertThat(stateDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesToReplaceADirectoryWhoseEntriesAreUnknown() throws IOException {
+    var mountPoints =
+        new MountPoints(stateDirectory, _ -> false, directory -> !directory.equals(hostDirectory));
+
+    assertThatIOException()
+        .isThrownBy(() -> prepareSkeleton(mountPoints))
+        .withMessageContaining("may not list " + hostDirectory);
+  }
+
+  @Test
+  void sandboxHasATargetBelowADanglingLinkAndAnEntryWhoseNameIsNotUtf8() throws Exception {
+    String script = "cd \"$0\"; echo text > \"$(printf 'j\\366rg+ %%41')\"";
+    assertThat(new ProcessBuilder("sh", "-c", script, hostDirectory.toString()).start().waitFor())
+        .isZero();
+    try (var fixture = new LauncherFixture(stateDirectory, LauncherKind.NAMESPACES_SIGNAL)) {
+      assertThat(runBelowDanglingLink(fixture, "cat ../../j*")).isEqualTo("text\n");
+    }
+  }
+
+  @Test
+  void directoriesThatAnotherProgramRemovesFailNoSetup() throws Exception {
+    try (var fixture = new LauncherFixture(stateDirectory, LauncherKind.NAMESPACES_SIGNAL)) {
+      Process remover =
+          new ProcessBuilder(
+                  "python3",
+                  "-c",
+                  "import os\nwhile True:\n  for action in os.mkdir, os.rmdir:\n    for name in 'abc': action(name)")
+              .directory(hostDirectory.toFile())
+              .start();
+      try {
+        for (int index = 0; index < 50; index++) {
+          assertThat(runBelowDanglingLink(fixture, "echo done")).isEqualTo("done\n");
+        }
+      } finally {
+        remover.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  /** The link makes even root use a skeleton. Returns the output of {@code command}. */
+  private String runBelowDanglingLink(LauncherFixture fixture, String command) throws Exception {
+    assumeTrue(fixture.supportsOverlays(), "overlay mounts are not permitted");
+    Path link = hostDirectory.toRealPath().resolve("home");
+    Files.deleteIfExists(link);
+    Path target = Files.createSymbolicLink(link, Path.of("/nonexistent/home")).resolve("project");
+    var overlay =
+        new OverlayMount(
+            List.of(fixture.createDirectory()),
+            fixture.createDirectory(),
+            fixture.createDirectory(),
+            target);
+    return fixture
+        .launchTask(command, List.of(), List.of(overlay), Optional.of(target))
+        .waitForOutput();
   }
 
   private Path prepareSkeleton(MountPoints mountPoints) throws IOException {
