@@ -6,4 +6,4 @@
 - **Fix:** Later tasks see what the records of the rejected edges have read as newer than their outputs. Files that no build has written come last, which also outdates the objects that an incremental execution has only looked up.
 - **Test:** `ToolchainIT#nestedMakeRebuildsTheOutputsOfAnEarlierCommandWithOneVersion`.
 - **Cost:** Those nested builds start from scratch.
-- **Limit:** A record covers the last execution. If its `make` did not start the program, no mix is found, and the outputs stay as they do under `ninja`. So does an object of an earlier execution whose prerequisites are all generated.
+- **Limit:** An object that the last execution has only looked up stays if earlier builds have written all of its prerequisites, as with an extracted archive.

@@ -1,6 +1,7 @@
 package dev.freezeframe.ninja.result;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
@@ -12,6 +13,7 @@ import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +51,7 @@ public final class OutputPublisher {
   private final FileDigests digests;
   private final Predicate<String> isDeclaredOutput;
 
+  private final Map<Integer, StagedResult> resultsByTask = new HashMap<>();
   private final LocalChanges acceptedChanges = new LocalChanges();
   private final Set<String> conflicts = new TreeSet<>();
   private final Set<String> execDependentPaths = new TreeSet<>();
@@ -149,19 +152,49 @@ public final class OutputPublisher {
 
   /** Applies the selected changes. Deletions come last, so a failure loses no moved file. */
   public void writeChanges(long submissionTimeMs) throws IOException {
-    OptionalLong editTimeNanos =
-        digests.findFirstEditTime(
-            TimeUnit.MILLISECONDS.toNanos(submissionTimeMs),
-            path ->
-                acceptedChanges.findChange(path).isEmpty()
-                    && !Path.of(path).equals(logFile)
-                    && !path.contains("/.git/"));
-    List<LocalChange> writes = OutputTimes.clampTimes(stageSubmittedFiles(), editTimeNanos);
+    List<LocalChange> writes = clampTimes(stageSubmittedFiles(), submissionTimeMs);
     try (RestrictedOutputs restricted = new RestrictedOutputs(stateDirectory)) {
       restricted.recordChanges(writes.stream().map(LocalChange::entry).toList());
       saveVersions();
       writeAccessibleFiles(writes, restricted);
     }
+  }
+
+  private List<LocalChange> clampTimes(List<LocalChange> writes, long submissionTimeMs)
+      throws IOException {
+    OutputTimes times = new OutputTimes(writes, findFirstEditTime(submissionTimeMs, _ -> true));
+    List<LocalChange> clamped = new ArrayList<>();
+    for (LocalChange write : writes) {
+      LocalChange change = write;
+      // A revised log makes its edge run again, so an edit of an unrelated file must not count.
+      if (write.entry().hasFile()
+          && write.getFile().endsWith(logFile.getFileName())
+          && resultsByTask.containsKey(write.task())
+          && findFirstEditTime(submissionTimeMs, selectReadPaths(write.task())).isPresent()) {
+        change = times.clampLoggedTimes(write);
+        acceptedChanges.addChange(change);
+      }
+      clamped.add(times.clampModifiedTime(change));
+    }
+    return clamped;
+  }
+
+  private Predicate<String> selectReadPaths(int task) {
+    Optional<Set<String>> readPaths =
+        requireNonNull(resultsByTask.get(task))
+            .observations()
+            .map(reads -> reads.stream().map(Observation::getPath).collect(Collectors.toSet()));
+    return path -> readPaths.isEmpty() || readPaths.get().contains(path);
+  }
+
+  private OptionalLong findFirstEditTime(long submissionTimeMs, Predicate<String> isSelected) {
+    return digests.findFirstEditTime(
+        TimeUnit.MILLISECONDS.toNanos(submissionTimeMs),
+        isSelected.and(
+            path ->
+                acceptedChanges.findChange(path).isEmpty()
+                    && !Path.of(path).equals(logFile)
+                    && !path.contains("/.git/")));
   }
 
   private void writeAccessibleFiles(List<LocalChange> writes, RestrictedOutputs restricted)
@@ -302,10 +335,7 @@ public final class OutputPublisher {
     LocalChanges changes = new LocalChanges();
     // The tasks in whose sandboxes exec has run, and their descendants.
     BitSet execDependentTasks = new BitSet();
-    Map<Integer, EdgeResult> resultsByTask =
-        results.stream()
-            .map(StagedResult::result)
-            .collect(Collectors.toMap(EdgeResult::getTask, result -> result));
+    results.forEach(staged -> resultsByTask.put(staged.result().getTask(), staged));
     // No result depends on a failed one.
     for (StagedResult staged :
         results.stream()
@@ -320,7 +350,7 @@ public final class OutputPublisher {
           && result.getOutputsList().stream().anyMatch(FileEntry::hasFile)) {
         irregularBuilds.add(staged);
       }
-      BitSet ancestors = result.getFailed() ? findAncestors(result, resultsByTask) : new BitSet();
+      BitSet ancestors = result.getFailed() ? findAncestors(result) : new BitSet();
       for (int index = 0; index < result.getOutputsCount(); index++) {
         FileEntry output = result.getOutputs(index);
         String path = resolvePath(output);
@@ -362,17 +392,15 @@ public final class OutputPublisher {
         || isDeclaredOutput.test(buildDirectory.relativize(Path.of(path)).toString());
   }
 
-  private static BitSet findAncestors(EdgeResult result, Map<Integer, EdgeResult> resultsByTask) {
+  private BitSet findAncestors(EdgeResult result) {
     BitSet ancestors = new BitSet();
     Deque<Integer> pending = new ArrayDeque<>(result.getDependenciesList());
     while (!pending.isEmpty()) {
       int task = pending.remove();
       if (!ancestors.get(task)) {
         ancestors.set(task);
-        pending.addAll(
-            resultsByTask
-                .getOrDefault(task, EdgeResult.getDefaultInstance())
-                .getDependenciesList());
+        Optional.ofNullable(resultsByTask.get(task))
+            .ifPresent(staged -> pending.addAll(staged.result().getDependenciesList()));
       }
     }
     return ancestors;

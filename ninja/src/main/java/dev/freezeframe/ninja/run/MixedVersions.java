@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The programs and system files of which the results of one run have read several versions. The
@@ -168,12 +169,16 @@ record MixedVersions(
           .ifPresent(_ -> skippedEdges.add(staged.result().getTaskName()));
     }
     observations.addAll(history.collectObservations(skippedEdges));
-    return observations.stream()
-        .filter(observation -> observation.getKind() == Observation.Kind.ENTRY)
-        .filter(observation -> observation.getType() != Observation.Type.UNKNOWN)
-        .filter(observation -> observation.getType() != Observation.Type.DIRECTORY)
-        .filter(observation -> !roots.covers(observation.getPath()))
-        .toList();
+    results.forEach(
+        staged -> observations.addAll(RetainedHostEntries.listEntries(staged, history)));
+    return observations.stream().filter(observation -> isHostEntry(observation, roots)).toList();
+  }
+
+  static boolean isHostEntry(Observation observation, FileView roots) {
+    return observation.getKind() == Observation.Kind.ENTRY
+        && observation.getType() != Observation.Type.UNKNOWN
+        && observation.getType() != Observation.Type.DIRECTORY
+        && !roots.covers(observation.getPath());
   }
 
   private static Optional<EdgeRecord> findSkippedRecord(StagedResult staged, BuildHistory history) {
@@ -238,10 +243,11 @@ record MixedVersions(
       return reasonsByTask;
     }
     for (StagedResult staged : results) {
-      findSkippedRecord(staged, history)
-          .map(history::listObservations)
-          .orElse(staged.knownReads())
-          .stream()
+      List<Observation> reads =
+          findSkippedRecord(staged, history)
+              .map(history::listObservations)
+              .orElse(staged.knownReads());
+      Stream.concat(reads.stream(), RetainedHostEntries.listEntries(staged, history).stream())
           .filter(namesByRejected::containsKey)
           .findFirst()
           .map(namesByRejected::get)

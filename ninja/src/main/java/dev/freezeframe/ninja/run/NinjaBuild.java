@@ -509,6 +509,7 @@ public final class NinjaBuild {
               recordResults(results, sourceOverrides, submittedFiles, dyndepFiles, revertedPaths);
               if (!mixed.reasonsByTask().isEmpty()) {
                 ConflictRecords.invalidateEdges(graph, history, mixed.reasonsByTask());
+                RetainedHostEntries.clearEntries(graph, history, mixed.reasonsByTask().keySet());
               }
               return history.serializeState();
             })) {
@@ -577,7 +578,9 @@ public final class NinjaBuild {
             sourceOverrides,
             results);
     ResultRecorder recorder = new ResultRecorder(graph, dyndepFiles, history, files, revertedPaths);
-    history.updateRecords(recorder.createRecords(results), graph);
+    Map<String, BuildHistory.NewRecord> records = recorder.createRecords(results);
+    RetainedHostEntries.addEntries(records, results, submittedFiles);
+    history.updateRecords(records, graph);
   }
 
   private Path resolvePath(FileEntry entry) {

@@ -136,6 +136,29 @@ class NinjaNestedBuildsIT {
   }
 
   @Test
+  void nestedNinjaFollowsAnEditDuringTheRun() throws IOException {
+    NinjaProject.assumeInstalled("ninja");
+    project.writeFile(
+        "build/inner/build.ninja",
+        """
+        rule copy
+          command = cp $in $out
+          restat = 1
+        build header: copy ../../source
+        build object: copy header
+        """);
+    project.writeManifest("build stamp: sh\n  c = ninja -C inner && touch stamp\n");
+    TestRun run = project.submitPaused();
+    project.writeFile("source", "edited");
+    project.resumeAndAttach(run);
+    assertThat(project.resolveOutput("inner/object")).hasContent("local");
+
+    project.runScript("ninja -C build/inner");
+
+    assertThat(project.resolveOutput("inner/object")).hasContent("edited");
+  }
+
+  @Test
   @KnownIssue("plain-ninja-keeps-overridden-nested-output")
   void localBuildUndoesAReplacedSource() throws IOException {
     TestRun run = project.submitPaused();

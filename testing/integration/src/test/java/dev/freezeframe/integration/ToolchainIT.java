@@ -230,6 +230,28 @@ class ToolchainIT {
   }
 
   @Test
+  void incrementalNestedMakeUsesOneVersionOfAProgram() throws IOException {
+    NinjaProject.assumeInstalled("make");
+    project.writeFile("Makefile", "out%: ../source%\n\ttranslate > $@\n");
+    project.runScript("mkdir .git; touch source0 source1");
+    project.writeManifest(
+        """
+        build result: sh
+          c = make -s -f ../Makefile out0 out1 && cat out0 out1 > result
+        """);
+    project.buildTargets();
+    // This execution does not start the program.
+    project.buildTargets("--rebuild");
+    Files.writeString(toolDirectory.resolve("old/translate"), "#!/bin/sh\necho new\n");
+    project.writeFile("source0", "edited");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("result")).hasContent("new\nnew\n");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
   void attachFailsIfAScriptHasStartedTwoVersionsAndTheNextBuildUsesOne() throws IOException {
     writeScriptEdges("sleep 1; translate\n");
     restartWorker("worker-1", "new");
