@@ -106,9 +106,7 @@ function createDisturbanceCard({ run, extra_retries }) {
   return createCard(
     "missing",
     "Disturbed attempts",
-    createNote(
-      "Their results may be wrong, so they were discarded and the tasks run again.",
-    ),
+    createNote("Their results may be wrong, so they were discarded and the tasks run again."),
     createTable(["Task", "Attempts", "Last reason"], extra_retries, ({ task, count, reason }) => [
       createTaskLink(run, task),
       formatCount(count),
