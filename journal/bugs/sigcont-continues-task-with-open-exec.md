@@ -19,7 +19,9 @@
 - **Why no order of calls closes that:** The kernel cannot pass a thread from one tracer to another. In an experiment with a counting
   process, SIGCONT had no effect while it was seized, and `PTRACE_ATTACH` and `PTRACE_SEIZE` of a second process both failed with `EPERM`.
   Once it was detached into a signal stop, SIGCONT continued it.
-- **Not tried:** The worker could stay the tracer and give gdb a core file. That would close the window of `backtrace`, but not that of
-  a user's own debugger.
+- **Tried outside the worker:** A Python prototype stayed the tracer, wrote a core file from the registers and `/proc/PID/mem`, and gave that to gdb. It got the stacks of Python
+  and of a JVM, and a SIGCONT continued neither. The file holds all readable memory: 16 MiB in 0.1 s, and 341 MiB in 0.5 s for an idle JVM.
+- **Left to try:** Building that into `backtrace`. It was not, because each backtrace would need the process's size in memory or on disk, and a core file has no thread names.
+  Starting the gdb of `backtrace` behind `DebuggerGate` would only shorten the window, and was not built either. Neither helps a user's own debugger, for which no fix exists.
 - **Rejected:** Choosing the cgroup freezer wherever it is available. A worker that is given a cgroup uses it already, an ordinary user
   rarely has another, and gdb cannot attach to a frozen cgroup, so `backtrace` needs the same signal stop there.
