@@ -146,6 +146,13 @@ final class CandidateBatch {
       candidate.markRejected("it has written " + linked.get() + ", which has a new hard link");
       return;
     }
+    Optional<String> directory =
+        files.findDirectoryWithOtherMode(
+            candidate.result, files.createView(candidate.lookup.getTask()));
+    if (directory.isPresent()) {
+      candidate.markRejected("the mode of " + directory.get() + " differs");
+      return;
+    }
     candidate.hostObservations =
         observations.stream().filter(observation -> !view.covers(observation.getPath())).toList();
     candidate.reused = candidate.result.toBuilder();

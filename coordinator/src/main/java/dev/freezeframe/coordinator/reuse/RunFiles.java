@@ -160,6 +160,26 @@ public final class RunFiles {
     return Optional.empty();
   }
 
+  /**
+   * Returns a directory whose mode {@code result} has only kept, and that has another in {@code
+   * view}.
+   */
+  Optional<String> findDirectoryWithOtherMode(AttemptResult result, FileView view)
+      throws IOException {
+    if (!run.graph().hasSharedWorkspace()) {
+      return Optional.empty();
+    }
+    for (FileEntry output : result.getSaved().getBundle().getEntriesList()) {
+      if (output.hasDirectory() && !output.getCreated() && output.hasMode()) {
+        String path = Path.of(getBuildDirectory()).resolve(output.getPath()).normalize().toString();
+        if (view.findEntry(path).filter(found -> found.getMode() == output.getMode()).isEmpty()) {
+          return Optional.of(path);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   private static long findHardLinkId(FileView view, String path) throws IOException {
     return view.findEntry(path).map(FileEntry::getHardLinkId).orElse(0L);
   }

@@ -123,8 +123,10 @@ final class RootMounts {
   }
 
   ObservationScope createScope(AttemptSpecification specification) throws IOException {
-    return BuildScopes.createScope(
-        specification.toBuilder().addAllOutputs(implicitOutputs).build(), createView());
+    AttemptSpecification.Builder complete =
+        specification.toBuilder().addAllOutputs(implicitOutputs);
+    complete.getOverlayBuilder().addAllDeclaredInputs(files.orElseThrow().listChangedHardLinks());
+    return BuildScopes.createScope(complete.build(), createView());
   }
 
   private LayerView createView() throws IOException {

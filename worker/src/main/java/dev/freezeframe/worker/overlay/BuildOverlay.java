@@ -104,6 +104,13 @@ public final class BuildOverlay {
     return Optional.empty();
   }
 
+  /** Returns the absolute paths that the task has changed through any of their hard links. */
+  public List<String> listChangedHardLinks() throws IOException {
+    return copies.listChangedNames().stream()
+        .map(name -> layout.toAbsolutePath(name).toString())
+        .toList();
+  }
+
   /**
    * Returns whether the edge should write, but has changed neither its depfile nor one of {@code
    * outputs}.

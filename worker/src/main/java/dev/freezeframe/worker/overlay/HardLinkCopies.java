@@ -27,12 +27,14 @@ final class HardLinkCopies {
 
   private static final long MAX_UNDECLARED_BYTES = 1 << 20;
 
+  /** The lower file, and the initial status of each name of its copy. */
+  private record Copy(Path original, List<FileStatus> names) {}
+
   private final Path upperLayer;
   private final MergedDirectory lowerRoot;
   private final Set<Path> copiedNames = new LinkedHashSet<>();
 
-  /** For each copy, the initial status of each of its names. */
-  private final List<List<FileStatus>> copies = new ArrayList<>();
+  private final List<Copy> copies = new ArrayList<>();
 
   HardLinkCopies(Path upperLayer, MergedDirectory lowerRoot) {
     this.upperLayer = upperLayer;
@@ -83,21 +85,61 @@ final class HardLinkCopies {
     return copiedNames;
   }
 
-  /** Returns the names in the upper layer of each copy that the task has left alone. */
+  /**
+   * Returns the remaining names in the upper layer of each copy that the task has neither changed
+   * nor given a new name.
+   */
   Set<Path> listUnchangedFiles() throws IOException {
     Set<Path> unchanged = new HashSet<>();
-    for (List<FileStatus> names : copies) {
-      List<FileStatus> current = new ArrayList<>();
-      for (FileStatus name : names) {
-        if (Files.exists(name.path(), NOFOLLOW_LINKS)) {
-          current.add(FileStatus.readStatus(name.path()));
-        }
-      }
-      if (current.equals(names) && hasLinkCount(names.getFirst().path(), names.size())) {
+    for (Copy copy : copies) {
+      List<FileStatus> names = listRemainingNames(copy);
+      if (!names.isEmpty() && isUnchanged(copy, names)) {
         names.forEach(name -> unchanged.add(name.path()));
       }
     }
     return unchanged;
+  }
+
+  /**
+   * Returns the remaining names of the other copies, relative to a layer. They are outputs that
+   * derive from the lower file, although the task may have used only one of them.
+   */
+  List<Path> listChangedNames() throws IOException {
+    List<Path> changed = new ArrayList<>();
+    for (Copy copy : copies) {
+      List<FileStatus> names = listRemainingNames(copy);
+      if (!names.isEmpty() && !isUnchanged(copy, names)) {
+        names.forEach(name -> changed.add(upperLayer.relativize(name.path())));
+      }
+    }
+    return changed;
+  }
+
+  private static List<FileStatus> listRemainingNames(Copy copy) throws IOException {
+    List<FileStatus> names = new ArrayList<>();
+    for (FileStatus initial : copy.names()) {
+      if (Files.isRegularFile(initial.path(), NOFOLLOW_LINKS)) {
+        FileStatus current = FileStatus.readStatus(initial.path());
+        if (current.inode() == initial.inode()) {
+          names.add(current);
+        }
+      }
+    }
+    return names;
+  }
+
+  /** The removal of a name changes the ctime too, so the content then has to be compared. */
+  private static boolean isUnchanged(Copy copy, List<FileStatus> names) throws IOException {
+    FileStatus initial = copy.names().getFirst();
+    FileStatus current = names.getFirst();
+    if (!hasLinkCount(current.path(), names.size())) {
+      return false;
+    }
+    return names.size() == copy.names().size()
+        ? names.equals(copy.names())
+        : current.mode() == initial.mode()
+            && current.modifiedTimeNanos() == initial.modifiedTimeNanos()
+            && Files.mismatch(current.path(), copy.original()) < 0;
   }
 
   /** A link that the task adds in its first milliseconds need not change the ctime. */
@@ -139,6 +181,6 @@ final class HardLinkCopies {
     for (Path name : files) {
       statuses.add(FileStatus.readStatus(name));
     }
-    copies.add(statuses);
+    copies.add(new Copy(file, statuses));
   }
 }

@@ -47,6 +47,12 @@ public final class LayerLayout {
         .map(root -> resolveRoot(Path.of(""), root).resolve(root.relativize(file)));
   }
 
+  /** Is the inverse of {@link #findLayerPath}. */
+  Path toAbsolutePath(Path layerPath) {
+    Path rootName = layerPath.getName(0);
+    return roots.get(Integer.parseInt(rootName.toString())).resolve(rootName.relativize(layerPath));
+  }
+
   /** Returns the name that a plan has for the absolute path {@code file}. */
   String toBuildPath(Path file) {
     boolean inside = file.startsWith(buildDirectory) && !file.equals(buildDirectory);
