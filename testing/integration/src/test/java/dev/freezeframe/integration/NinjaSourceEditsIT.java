@@ -665,6 +665,19 @@ class NinjaSourceEditsIT {
   }
 
   @Test
+  void rebuildDoesNotReverseAPatch() throws IOException {
+    NinjaProject.assumeInstalled("patch");
+    project.writeFile("fix", "--- source\n+++ source\n@@ -1 +1 @@\n-a\n+b\n");
+    Path source = buildVendoredSource("a\n", "patch --batch ../source ../fix");
+
+    assertThat(project.runNinja("--rebuild").expectExitCode(1).stderr())
+        .contains(source.toString());
+
+    assertThat(source).hasContent("b");
+    assertThat(project.resolveOutput("product")).hasContent("b");
+  }
+
+  @Test
   void countersLogsAndGeneratorsChangeTheirOwnResults() throws IOException {
     project.writeFile("counter", "10\n");
     project.writeFile("log", "header\n");
