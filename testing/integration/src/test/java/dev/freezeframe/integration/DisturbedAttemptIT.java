@@ -46,6 +46,23 @@ class DisturbedAttemptIT {
   }
 
   @Test
+  void attemptThatDefersAPauseKeepsItsTimeout() {
+    addSensitiveTask("exit").timeout("10s");
+    TestRun run = workflow.submit();
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      pauseAndResume(run, attempt);
+    }
+    probe.waitForLines("ready", 4);
+
+    run.pauseThroughApi(Duration.ZERO);
+    run.waitUntilFrozen();
+    run.resume();
+
+    assertThat(formatRows(run.waitUntilFailed().path("failures"), "attempt", "cause"))
+        .containsExactly("4 timeout");
+  }
+
+  @Test
   void disturbedFailureUsesNoRetryAndRepeatsNoBreakpoint() {
     workflow.addTask("first", probe.createCommand("wait_for_gate start"));
     addSensitiveTask("exit 1").needs("first");

@@ -1,6 +1,7 @@
 package dev.freezeframe.integration;
 
 import static dev.freezeframe.fixture.JsonRows.formatRows;
+import static dev.freezeframe.fixture.Polling.waitForValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -87,6 +89,51 @@ class RetryAndTimeoutIT {
 
     assertThat(formatRows(failures, "task", "cause")).containsExactly("hung timeout");
     probe.expectNoHeartbeats("hung");
+  }
+
+  @Test
+  void cooperativeTaskThatRunsOnInAPauseKeepsItsTimeout() {
+    String body =
+        "task = freezeframe.connect('cooperative'); append_line('connected', ''); wait_for_gate('end')";
+    probe.addPythonTask(workflow, "hung", body).timeout("10s");
+    TestRun run = workflow.submit();
+    probe.waitForLines("connected", 1);
+
+    run.pauseThroughApi(Duration.ZERO);
+    run.waitUntilFrozen();
+    run.resume();
+
+    assertThat(formatRows(run.waitUntilFailed().path("failures"), "task", "cause"))
+        .containsExactly("hung timeout");
+  }
+
+  @Test
+  void timeoutOfACooperativeTaskExcludesTheTimeOfAHeldCall() throws Exception {
+    String body =
+        """
+        task = freezeframe.connect("cooperative")
+        if os.fork() == 0:
+            other = freezeframe.connect("cooperative")
+            append_line("connected", "")
+            wait_for_gate("call")
+            other.safepoint("child")
+            os._exit(0)
+        os.wait()
+        """;
+    probe.addPythonTask(workflow, "parent", body).timeout("10s");
+    TestRun run = workflow.submit();
+    probe.waitForLines("connected", 1);
+
+    run.pauseThroughApi(Duration.ZERO);
+    waitForValue(
+        "the worker waits for a safepoint",
+        () -> formatRows(run.getStatus().path("missing_tasks"), "reason"),
+        List.of("not_at_safepoint")::equals);
+    probe.openGate("call");
+    Thread.sleep(Duration.ofSeconds(11));
+    run.resume();
+
+    run.waitUntilSucceeded();
   }
 
   @Test

@@ -108,6 +108,8 @@ public final class Attempt {
   private long uncommittedTickCount;
 
   private volatile boolean keepsDisturbed = true;
+  private volatile boolean hasHeldCall;
+  private boolean goalExecutes;
   private volatile boolean held;
   private volatile boolean hasSent;
   private Optional<Epoch> saveEpoch = Optional.empty();
@@ -127,7 +129,7 @@ public final class Attempt {
     this.thread = thread;
     PortListener listener = new PortListener();
     this.ports = portFactory.createPorts(id, listener, listener);
-    this.freeze = new FreezeControl(id, ports, thread, context::onFreezeProgress, this::reconcile);
+    this.freeze = new FreezeControl(id, ports, thread, this::onFreezeProgress, this::reconcile);
     this.breakpoints =
         new BreakpointHold(
             assignment, context, conditions, this::getConditionValues, this::postEvent);
@@ -221,12 +223,15 @@ public final class Attempt {
   /** Must be called about once per {@link AttemptContext#getTickInterval}. */
   public void onTick() {
     clock.onTick();
+    updateClock();
     updateCommitOverdue();
     updateAwaitsHeldSender();
     if (stage == Stage.EXECUTING && mayAdvance()) {
       clock
           .sampleActivity(ports.endpoint().getReceiveWaitNanos(), ports.endpoint().isPolling())
           .ifPresent(this::setActivity);
+    }
+    if (stage == Stage.EXECUTING && (mayAdvance() || isExecutingInPause())) {
       // A timer for the whole timeout would keep the attempt in memory long after it has finished.
       findRemainingTime()
           .filter(remaining -> remaining.compareTo(context.getTickInterval()) < 0)
@@ -249,17 +254,39 @@ public final class Attempt {
       startCommandIfDue();
       answerSafepointCalls();
     }
+    if (held && isExecutingInPause()) {
+      enforceTimeout();
+    }
     phases.setPhase(held ? PhaseClock.Phase.UNMEASURED : getPhase());
     FreezeControl.Goal goal = chooseGoal();
     if (goal instanceof FreezeControl.Execute execute) {
       updateDisturbancePolicy(execute.gate());
     }
     freeze.reconcileDesiredState(goal, getProcesses());
+    goalExecutes = goal instanceof FreezeControl.Execute || goal instanceof FreezeControl.Defer;
+    updateClock();
+  }
+
+  private void onFreezeProgress() {
+    updateClock();
+    context.onFreezeProgress();
+  }
+
+  private void updateClock() {
     clock.setRunning(
         stage == Stage.EXECUTING
             && commandStarted
-            && !freeze.isThawPending()
-            && (goal instanceof FreezeControl.Execute || goal instanceof FreezeControl.Defer));
+            && ((goalExecutes && !freeze.isThawPending()) || isRunningToSafepoint()));
+  }
+
+  /** Such an attempt is not frozen, so its timeout applies. */
+  private boolean isExecutingInPause() {
+    return stage == Stage.EXECUTING && (isDeferringPause() || isRunningToSafepoint());
+  }
+
+  /** The rest of a task can wait for a call that the pause holds, so that time does not count. */
+  private boolean isRunningToSafepoint() {
+    return freeze.isRunningToSafepoint() && !hasHeldCall && !breakpoints.isHeld();
   }
 
   /**
@@ -758,6 +785,8 @@ public final class Attempt {
     @Override
     public void onCallHeld(boolean callHeld) {
       ports.execution().setCallHeld(callHeld);
+      hasHeldCall = callHeld;
+      thread.execute(Attempt.this::updateClock);
     }
 
     @Override

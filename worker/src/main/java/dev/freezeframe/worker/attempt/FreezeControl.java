@@ -290,6 +290,11 @@ final class FreezeControl {
     }
   }
 
+  /** Returns whether a freeze lets the processes execute until their next safepoint. */
+  boolean isRunningToSafepoint() {
+    return stage == Stage.AWAITING_SAFEPOINT && !stopRequested;
+  }
+
   boolean wasEverStopped() {
     return everStopped;
   }
