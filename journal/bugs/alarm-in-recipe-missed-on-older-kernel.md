@@ -10,5 +10,15 @@
   `#alarmInARecipeChangesNoResultOfAUtilityBeforeLinux615` for what is open
 - **Still open:** A wrapper around one of the exempt programs. Its process looks like that of any recipe, and compilers, `make` and plain
   commands have to survive a pause.
-- **Not built:** Executing `getitimer` in each stopped process would be exact. It would trace every process beyond the thaw, with the
-  [effects](resumed-writer-stays-traced.md) that completions have, and needs a `syscall` instruction in a thread that is computing.
+- **Prototype:** A C program made a stopped `sleep` with an inherited alarm execute `getitimer`, on Linux 7.3.
+
+  | The process | Result |
+  | --- | --- |
+  | Stopped by SIGSTOP | It reported the alarm, and went on. |
+  | In a frozen cgroup | It did not execute the call within 1 s. |
+  | With a seccomp filter that forbids `getitimer` | SIGSYS killed it. |
+
+- **Why the worker does not do that:** It works only with the signal freezer and without a filter of the task's own. It needs a `syscall`
+  instruction in a thread that is computing, and a CPU for every compiler before its thaw. And it would run only on kernels on which nothing
+  has been tested, in every paused build.
+- **Left to try:** That injection in the worker, for the signal freezer and unfiltered processes, with tests on a kernel before 6.15.

@@ -73,7 +73,6 @@ class CompletedCallIT {
   }
 
   @Test
-  @KnownIssue("resumed-writer-stays-traced")
   void debuggerThatNoScriptNamesCanAttachToABlockedWriter() {
     String source =
         """
@@ -97,17 +96,53 @@ class CompletedCallIT {
   }
 
   @Test
+  @KnownIssue("resumed-writer-stays-traced")
+  void tracerThatImportsNoPtraceCanAttachToABlockedWriter() {
+    String source =
+        """
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include <sys/ptrace.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+
+        static char buffer[1 << 20];
+
+        int main(int argument_count, char **arguments) {
+          if (argument_count == 1) return write(1, buffer, sizeof buffer) != sizeof buffer;
+          long result = syscall(SYS_ptrace, PTRACE_SEIZE, atoi(arguments[1]), 0, 0);
+          fputs(result == 0 ? "attached" : "refused", stdout);
+        }
+        """;
+    String script =
+        """
+        mkfifo pipe; ./program >pipe & writer=$!
+        exec <pipe; head -c 1 >/dev/null; echo >>$PROBE/blocked; wait_for_gate resumed
+        ./program $writer >result; cat >/dev/null; wait
+        """;
+
+    TestRun run = runProgramWithPause(source, script);
+
+    assertThat(run.readArtifact("result")).isEqualTo("attached");
+  }
+
+  @Test
   void blockedReadKeepsThePipeThatAnotherThreadHasReplaced() {
-    assertReadKeepsItsPipe(/* hasChannel= */ false);
+    assertReadKeepsItsPipe(/* hasChannel= */ false, /* pauseCount= */ 1);
+  }
+
+  @Test
+  void blockedReadOfATaskWithAChannelKeepsItsPipe() {
+    assertReadKeepsItsPipe(/* hasChannel= */ true, /* pauseCount= */ 1);
   }
 
   @Test
   @KnownIssue("pause-redirects-call-on-replaced-descriptor")
-  void blockedReadOfATaskWithAChannelKeepsItsPipe() {
-    assertReadKeepsItsPipe(/* hasChannel= */ true);
+  void blockedReadInTheFourthAttemptOfATaskWithAChannelKeepsItsPipe() {
+    assertReadKeepsItsPipe(/* hasChannel= */ true, /* pauseCount= */ 4);
   }
 
-  private static void assertReadKeepsItsPipe(boolean hasChannel) {
+  private static void assertReadKeepsItsPipe(boolean hasChannel, int pauseCount) {
     String source =
         """
         #include <pthread.h>
@@ -138,7 +173,7 @@ class CompletedCallIT {
         printf first >&3; printf second >&4; wait
         """;
 
-    TestRun run = runProgramWithPause(source, script, hasChannel);
+    TestRun run = runProgramWithPauses(source, script, hasChannel, pauseCount);
 
     assertThat(run.readArtifact("result")).isEqualTo("first");
   }
@@ -302,10 +337,12 @@ class CompletedCallIT {
    * resumed} after the resume.
    */
   private static TestRun runProgramWithPause(String source, String script) {
-    return runProgramWithPause(source, script, /* hasChannel= */ false);
+    return runProgramWithPauses(source, script, /* hasChannel= */ false, /* pauseCount= */ 1);
   }
 
-  private static TestRun runProgramWithPause(String source, String script, boolean hasChannel) {
+  /** Each pause but the last must make the task run again. */
+  private static TestRun runProgramWithPauses(
+      String source, String script, boolean hasChannel, int pauseCount) {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.writeSource("program.c", source);
@@ -319,10 +356,12 @@ class CompletedCallIT {
       workflow.addTask("receiver", "true");
     }
     TestRun run = workflow.submit();
-    probe.waitForLines("blocked", 1);
 
-    run.pauseThroughApi();
-    run.resumeThroughApi();
+    for (int index = 1; index <= pauseCount; index++) {
+      probe.waitForLines("blocked", index);
+      run.pauseThroughApi();
+      run.resumeThroughApi();
+    }
     probe.openGate("resumed");
 
     run.waitUntilSucceeded();

@@ -8,9 +8,10 @@ package dev.freezeframe.worker.disturbance;
  *     and count as suspicions. That needs an attempt whose successors can defer pauses, or else the
  *     task might never finish.
  * @param countsSuspicions whether it is disturbed by what clock-free programs also do: successive
- *     sleeps, a sleep before a receive's timeout, and a call whose descriptor another thread can
- *     have replaced. A task that cannot defer pauses finishes only if its later attempts do not
- *     count them.
+ *     sleeps, and a lone sleep that races other tasks. A task that cannot defer pauses finishes
+ *     only if its later attempts do not count them.
+ * @param suspectsDescriptors the same for a call whose descriptor another thread can have replaced,
+ *     in a stop of any length
  * @param mayPrecedeReceiver whether a receiver can wait for its messages or its end, so that any of
  *     its sleeps can serve as the timeout of other tasks
  */
@@ -18,13 +19,15 @@ public record DelayPolicy(
     boolean isObserved,
     boolean countsShortStops,
     boolean countsSuspicions,
+    boolean suspectsDescriptors,
     boolean mayPrecedeReceiver) {
-  /** Counts suspicions, and precedes no receiver. */
+  /** Counts suspicions, suspects descriptors if it counts short stops, and precedes no receiver. */
   public DelayPolicy(boolean isObserved, boolean countsShortStops) {
     this(
         isObserved,
         countsShortStops,
         /* countsSuspicions= */ true,
+        /* suspectsDescriptors= */ countsShortStops,
         /* mayPrecedeReceiver= */ false);
   }
 

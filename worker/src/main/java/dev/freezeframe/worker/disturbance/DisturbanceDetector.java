@@ -163,10 +163,8 @@ public final class DisturbanceDetector {
    * reader or a tolerated timer, whose deadline a longer sleep could make the command miss.
    */
   public ThawPolicy planThaw() {
-    boolean isLongStop =
-        currentStop.filter(stop -> stop.getLength().compareTo(LONG_DELAY) > 0).isPresent();
     return new ThawPolicy(
-        countsSuspicions(isLongStop),
+        policy.suspectsDescriptors(),
         currentStop.stream()
             .filter(_ -> policy.extendsSleeps() && isClockFree && !hasToleratedTimer)
             .mapToLong(stop -> stop.startNanos)

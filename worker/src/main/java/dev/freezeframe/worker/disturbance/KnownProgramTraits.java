@@ -64,6 +64,14 @@ public final class KnownProgramTraits implements ProgramTraits {
   }
 
   @Override
+  public boolean isTracer(int pid) {
+    return !isStandardTool(ProgramKind.classifySystemPath(StoppedProcess.readLink(pid, "exe")))
+        && NativeFile.readFile(Path.of("/proc/" + pid, "exe"))
+            .filter(NativeFile::importsPtrace)
+            .isPresent();
+  }
+
+  @Override
   public boolean hasScriptWithTracer(List<Integer> pids, int traceePid) {
     var table = new ProcessTable();
     List<StoppedProcess> processes =

@@ -153,11 +153,13 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
                 .<SystemCallHandler>map(recorder -> recorder.includeObserver(allocations)),
             exitListener);
     boolean hasChannels = isSender || specification.getSenderNamesCount() > 0;
+    boolean countsSuspicions = !hasChannels || !specification.getFollowsRepeatedDisturbances();
     sandbox.setDelayPolicy(
         new DelayPolicy(
             findRecorder().isPresent(),
             /* countsShortStops= */ !hasChannels,
-            /* countsSuspicions= */ !hasChannels || !specification.getFollowsRepeatedDisturbances(),
+            countsSuspicions,
+            /* suspectsDescriptors= */ countsSuspicions,
             specification.getMayPrecedeReceiver()));
     log.setFlusher(sandbox::flushLog);
     endpoint.setReceiveTimeoutListener(sandbox::recordReceiveTimeout);

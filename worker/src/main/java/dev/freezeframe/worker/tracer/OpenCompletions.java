@@ -2,6 +2,8 @@ package dev.freezeframe.worker.tracer;
 
 import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ProcessTable;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -14,6 +16,12 @@ import java.util.function.Supplier;
  * completion is an interruption if a process of the task may have tried to attach during it.
  */
 final class OpenCompletions {
+  /** Shorter than the start of {@code gdb}. */
+  private static final Duration SEARCH_INTERVAL = Duration.ofMillis(25);
+
+  /** Limits the searches of a task with many processes to a tenth of the time. */
+  private static final int MIN_IDLE_RATIO = 9;
+
   /** The state of the task when a completion began. */
   private sealed interface Baseline {}
 
@@ -29,6 +37,7 @@ final class OpenCompletions {
   private final AttachmentCounter attachments;
   private final Consumer<String> interruptionListener;
   private final Map<TaskThread, Completion> completions = new ConcurrentHashMap<>();
+  private long nextSearchNanos = System.nanoTime();
 
   OpenCompletions(
       Supplier<List<Integer>> pidSource,
@@ -73,6 +82,37 @@ final class OpenCompletions {
     if (completion != null && completion.baseline() instanceof RequestCount) {
       reportUnlessUnnoticed(completion);
       completions.remove(thread);
+    }
+  }
+
+  /**
+   * Finds a tracer that starts after the first snapshot of a completion and ends before the last.
+   */
+  void searchForTracerIfDue() {
+    long startNanos = System.nanoTime();
+    if (startNanos - nextSearchNanos < 0
+        || completions.values().stream().noneMatch(open -> open.baseline() instanceof Processes)) {
+      return;
+    }
+    List<Integer> tracerPids = listTracerPids();
+    completions.forEach(
+        (thread, completion) -> {
+          if (completion.baseline() instanceof Processes
+              && tracerPids.stream().anyMatch(pid -> pid != thread.pid())) {
+            interruptionListener.accept(completion.description());
+          }
+        });
+    long endNanos = System.nanoTime();
+    nextSearchNanos =
+        endNanos + Math.max(SEARCH_INTERVAL.toNanos(), MIN_IDLE_RATIO * (endNanos - startNanos));
+  }
+
+  /** The processes cannot be listed while the task ends, which is no evidence of a tracer. */
+  private List<Integer> listTracerPids() {
+    try {
+      return pidSource.get().stream().filter(traits::isTracer).toList();
+    } catch (UncheckedIOException _) {
+      return List.of();
     }
   }
 

@@ -22,6 +22,9 @@ public interface ProgramTraits {
   /** Returns whether it can call {@code ptrace} without starting another program. */
   boolean mayCallPtrace(int pid);
 
+  /** Returns whether its executable is known to import {@code ptrace}, as a debugger's does. */
+  boolean isTracer(int pid);
+
   /**
    * Returns whether a script of the task with the processes {@code pids} names a tracer for {@code
    * traceePid}.

@@ -94,6 +94,7 @@ final class TraceeSet {
   void resumeThreads(long thawCount) {
     tracees.values().forEach(tracee -> tracee.resume(thawCount));
     tracees.values().removeIf(Tracee::isReleased);
+    context.completions().searchForTracerIfDue();
   }
 
   /**

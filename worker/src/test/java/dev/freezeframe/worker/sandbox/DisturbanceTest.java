@@ -239,6 +239,7 @@ class DisturbanceTest {
             /* isObserved= */ false,
             /* countsShortStops= */ false,
             /* countsSuspicions= */ true,
+            /* suspectsDescriptors= */ true,
             /* mayPrecedeReceiver= */ true);
     cases.forEach(current -> current.task().sandbox().setDelayPolicy(policy));
     waitUntilBlocked();
