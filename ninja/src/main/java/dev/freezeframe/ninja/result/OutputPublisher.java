@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.InvalidTreeException;
+import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.ninja.state.PublishedVersions;
 import dev.freezeframe.ninja.state.RestrictedOutputs;
@@ -61,7 +62,10 @@ public final class OutputPublisher {
   private final Set<String> editedPaths = new TreeSet<>();
   private boolean trustsFileDigests;
 
-  /** The attempts that have written a file, and that {@code exec} or a restart has changed. */
+  /**
+   * The attempts that have written a file and that {@code exec} or a restart has changed, and the
+   * writers of {@link #execDependentPaths}.
+   */
   private final List<StagedResult> irregularBuilds = new ArrayList<>();
 
   /**
@@ -215,31 +219,65 @@ public final class OutputPublisher {
   }
 
   /**
+   * Returns a test for the files that the {@link #irregularBuilds} may have read. Call it before
+   * the run is recorded in {@code history}.
+   */
+  public Predicate<String> selectIrregularReads(BuildHistory history) {
+    Set<String> readPaths = new HashSet<>(execDependentPaths);
+    BitSet ancestors = new BitSet();
+    for (StagedResult staged : irregularBuilds) {
+      staged.knownReads().forEach(read -> readPaths.add(read.getPath()));
+      if (staged.observations().isEmpty()) {
+        ancestors.or(findAncestors(staged.result()));
+      }
+    }
+    if (irregularBuilds.stream().allMatch(staged -> staged.observations().isPresent())) {
+      return readPaths::contains;
+    }
+    AncestorOutputs ancestorOutputs =
+        new AncestorOutputs(
+            resultsByTask.values().stream()
+                .map(StagedResult::result)
+                .filter(result -> ancestors.get(result.getTask()))
+                .toList(),
+            history,
+            buildDirectory);
+    // Any other output may be outdated, and must not seem newer than it is.
+    return path ->
+        readPaths.contains(path)
+            || ancestorOutputs.containsPath(path)
+            || (!Path.of(path).startsWith(buildDirectory) && !isPublished(path));
+  }
+
+  /**
    * Keeps a nested build from reusing what {@code exec} or a restart's override has caused. Call it
    * after the digests of the outputs have been confirmed.
+   *
+   * @param isRead from {@link #selectIrregularReads}
    */
-  public void markIrregularFiles() {
-    Set<String> readPaths = new HashSet<>();
+  public void markIrregularFiles(Predicate<String> isRead) throws IOException {
+    if (irregularBuilds.isEmpty()) {
+      return;
+    }
     Set<String> writtenPaths = new HashSet<>();
     for (StagedResult staged : irregularBuilds) {
-      staged.observations().orElse(List.of()).forEach(read -> readPaths.add(read.getPath()));
       staged.result().getOutputsList().forEach(output -> writtenPaths.add(resolvePath(output)));
     }
-    boolean hasUnknownReads =
-        irregularBuilds.stream().anyMatch(staged -> staged.observations().isEmpty());
-    if (!irregularBuilds.isEmpty()) {
-      // An output must not seem newer than it is, unless a build that needed it has just read it.
-      digests.advanceTimes(
-          path ->
-              !writtenPaths.contains(path)
-                  && (readPaths.contains(path)
-                      || (hasUnknownReads
-                          && !Path.of(path).startsWith(buildDirectory)
-                          && !isPublished(path))));
+    writtenPaths.removeAll(execDependentPaths);
+    digests.advanceTimes(isRead.and(path -> !writtenPaths.contains(path)));
+    // An ancestor can write its files again with old times, which ends their advance. Only a new
+    // file may become older, because no earlier output has been made from another version of it.
+    Set<String> newPaths = new HashSet<>();
+    for (String path : writtenPaths) {
+      if (Path.of(path).startsWith(buildDirectory)
+          && !isDeclared(path)
+          && acceptedChanges.findChange(path).isPresent()
+          && submitted.getVersion(path).getDeleted()
+          && published.listEarlierVersions(path).isEmpty()) {
+        newPaths.add(path);
+      }
     }
-    // The descendants have seen another version, so the next build takes these for edited ones.
-    execDependentPaths.forEach(
-        path -> digests.replaceDigest(Path.of(path), Digest.getDefaultInstance()));
+    digests.backdateTimes(newPaths::contains);
   }
 
   /**
@@ -346,10 +384,9 @@ public final class OutputPublisher {
           result.getTouchedByExec()
               || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
       execDependentTasks.set(result.getTask(), dependsOnExec);
-      if ((result.getTouchedByExec() || result.getOverridden())
-          && result.getOutputsList().stream().anyMatch(FileEntry::hasFile)) {
-        irregularBuilds.add(staged);
-      }
+      boolean isIrregular =
+          (result.getTouchedByExec() || result.getOverridden())
+              && result.getOutputsList().stream().anyMatch(FileEntry::hasFile);
       BitSet ancestors = result.getFailed() ? findAncestors(result) : new BitSet();
       for (int index = 0; index < result.getOutputsCount(); index++) {
         FileEntry output = result.getOutputs(index);
@@ -365,6 +402,7 @@ public final class OutputPublisher {
           changedOverrides.add(path);
         } else if (dependsOnExec && mayChangeSource(output)) {
           execDependentPaths.add(path);
+          isIrregular = true;
         } else if (result.getFailed()
             && changes
                 .findChange(path)
@@ -382,6 +420,9 @@ public final class OutputPublisher {
               new LocalChange(
                   entry.build(), Optional.of(staged.getOutputFile(index)), result.getTask()));
         }
+      }
+      if (isIrregular) {
+        irregularBuilds.add(staged);
       }
     }
     return changes;

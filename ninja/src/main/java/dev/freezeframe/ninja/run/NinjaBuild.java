@@ -51,6 +51,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -500,6 +501,7 @@ public final class NinjaBuild {
     List<FileEntry> sourceOverrides = downloader.getSourceOverrides();
     DyndepFiles dyndepFiles = readFinalDyndepFiles(results);
     Set<String> revertedPaths = publisher.listRevertedPaths();
+    Predicate<String> isIrregularRead = publisher.selectIrregularReads(history);
     // The recording reads no file of the source and build directories.
     try (BackgroundTask<ByteString> historyState =
         new BackgroundTask<>(
@@ -514,6 +516,7 @@ public final class NinjaBuild {
               return history.serializeState();
             })) {
       publishFiles(publisher, results, sourceOverrides);
+      publisher.markIrregularFiles(isIrregularRead);
       publisher.markOutdatedReads(mixed.earlierReadPaths());
       long publicationTimeNanos = FileMetadata.getCurrentTimeNanos();
       // The next call serializes only the digests that the recording has added.
@@ -552,12 +555,12 @@ public final class NinjaBuild {
       log.invalidateOutputs(results);
     }
     // The local file stays as it is, so the next build finds that it has changed.
-    sourceOverrides.forEach(source -> digests.replaceDigest(resolvePath(source), source.getFile()));
+    sourceOverrides.forEach(
+        source -> digests.overrideDigest(resolvePath(source), source.getFile()));
     results.parallelStream()
         .flatMap(staged -> staged.result().getOutputsList().stream())
         .filter(FileEntry::hasFile)
         .forEach(output -> digests.confirmOutput(resolvePath(output), output));
-    publisher.markIrregularFiles();
   }
 
   private void recordResults(

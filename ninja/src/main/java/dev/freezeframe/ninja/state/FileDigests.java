@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -35,6 +37,10 @@ import java.util.function.Predicate;
 public final class FileDigests implements DigestSource {
   /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
   private static final byte PACK_KEY_VERSION = 3;
+
+  /** The ZIP format has no earlier year. */
+  private static final long BACKDATED_TIME_NANOS =
+      TimeUnit.SECONDS.toNanos(Instant.parse("1980-01-02T00:00:00Z").getEpochSecond());
 
   private static final long BOOT_HASH = readBootHash();
 
@@ -101,9 +107,13 @@ public final class FileDigests implements DigestSource {
   public Digest recordDigest(FileStatus file, Digest digest) {
     HashedFile seen =
         previous.getFilesOrDefault(file.path().toString(), HashedFile.getDefaultInstance());
+    boolean isUnwritten =
+        seen.getDigest().equals(digest)
+            && (isReplaced(seen) || seen.getModifiedTimeNs() == file.modifiedTimeNanos());
     HashedFile hashed =
         describeFile(file, digest, file.isStableSince(startTime))
             .setAdvancedTimeNs(seen.getDigest().equals(digest) ? seen.getAdvancedTimeNs() : 0)
+            .setBackdatedTimeNs(isUnwritten ? seen.getBackdatedTimeNs() : 0)
             .setMinModifiedTimeNs(selectMinModifiedTime(file, digest))
             .build();
     HashedFile first = files.putIfAbsent(file.path().toString(), hashed);
@@ -124,9 +134,17 @@ public final class FileDigests implements DigestSource {
     return findDigest(file.path()).isPresent() ? readCurrentDigest(file.path()) : getDigest(file);
   }
 
-  /** Records that a task or a restart has replaced the file within the run. */
+  /** Records that a task has replaced the file within the run. */
   public void replaceDigest(Path file, Digest digest) {
     files.put(file.toString(), HashedFile.newBuilder().setDigest(digest).build());
+  }
+
+  /** Records that a restart has replaced the file for the tasks, and not on this machine. */
+  public void overrideDigest(Path file, Digest digest) {
+    long timeNanos = getHashedFile(file.toString()).getModifiedTimeNs();
+    files.put(
+        file.toString(),
+        HashedFile.newBuilder().setDigest(digest).setModifiedTimeNs(timeNanos).build());
   }
 
   /**
@@ -154,6 +172,21 @@ public final class FileDigests implements DigestSource {
    * times keep their order, so an outdated file among them stays outdated.
    */
   public void advanceTimes(Predicate<String> isSelected) {
+    assignOrderedTimes(
+        isSelected,
+        FileMetadata.getCurrentTimeNanos() - files.size(),
+        HashedFile.Builder::setAdvancedTimeNs);
+  }
+
+  /** Like {@link #advanceTimes}, but sets {@code backdated_time_ns}. */
+  public void backdateTimes(Predicate<String> isSelected) {
+    assignOrderedTimes(isSelected, BACKDATED_TIME_NANOS, HashedFile.Builder::setBackdatedTimeNs);
+  }
+
+  private void assignOrderedTimes(
+      Predicate<String> isSelected,
+      long firstTimeNanos,
+      ObjLongConsumer<HashedFile.Builder> setTime) {
     Map<String, HashedFile> selected = new HashMap<>(files);
     selected.keySet().removeIf(isSelected.negate());
     long[] times =
@@ -162,24 +195,27 @@ public final class FileDigests implements DigestSource {
             .sorted()
             .distinct()
             .toArray();
-    long firstTimeNanos = FileMetadata.getCurrentTimeNanos() - times.length;
     selected.forEach(
         (path, hashed) -> {
-          int rank = Arrays.binarySearch(times, getVisibleTimeNanos(hashed));
-          files.put(path, hashed.toBuilder().setAdvancedTimeNs(firstTimeNanos + rank).build());
+          HashedFile.Builder changed = hashed.toBuilder();
+          setTime.accept(
+              changed, firstTimeNanos + Arrays.binarySearch(times, getVisibleTimeNanos(hashed)));
+          files.put(path, changed.build());
         });
   }
 
   private static long getVisibleTimeNanos(HashedFile hashed) {
-    if (isReplaced(hashed)) {
-      return Long.MAX_VALUE;
-    }
-    return Math.max(
-        hashed.getModifiedTimeNs(),
-        Math.max(hashed.getMinModifiedTimeNs(), hashed.getAdvancedTimeNs()));
+    return isReplaced(hashed) ? Long.MAX_VALUE : adjustTime(hashed, hashed.getModifiedTimeNs());
   }
 
-  /** Returns whether {@code hashed} is from {@link #replaceDigest}, and so has no status. */
+  private static long adjustTime(HashedFile hashed, long modifiedTimeNanos) {
+    long timeNanos =
+        hashed.getBackdatedTimeNs() == 0 ? modifiedTimeNanos : hashed.getBackdatedTimeNs();
+    long minTimeNanos = Math.max(hashed.getMinModifiedTimeNs(), hashed.getAdvancedTimeNs());
+    return minTimeNanos == 0 ? timeNanos : Math.max(minTimeNanos, timeNanos);
+  }
+
+  /** Returns whether {@code hashed} is from {@link #replaceDigest} or {@link #overrideDigest}. */
   private static boolean isReplaced(HashedFile hashed) {
     return hashed.getInode() == 0;
   }
@@ -213,11 +249,7 @@ public final class FileDigests implements DigestSource {
 
   /** Returns the modification time that tasks see. The digest of {@code file} must be known. */
   public long getSubmittedTimeNanos(FileStatus file) {
-    HashedFile hashed = requireNonNull(files.get(file.path().toString()));
-    long minTimeNanos = Math.max(hashed.getMinModifiedTimeNs(), hashed.getAdvancedTimeNs());
-    return minTimeNanos == 0
-        ? file.modifiedTimeNanos()
-        : Math.max(minTimeNanos, file.modifiedTimeNanos());
+    return adjustTime(requireNonNull(files.get(file.path().toString())), file.modifiedTimeNanos());
   }
 
   /**
@@ -284,6 +316,7 @@ public final class FileDigests implements DigestSource {
       return Math.max(seen.getMinModifiedTimeNs(), isReplaced(seen) ? 0 : followingTimeNanos);
     }
     return file.changeTimeNanos() <= previous.getPublicationTimeNs()
+            || file.modifiedTimeNanos() == seen.getModifiedTimeNs()
         ? previous.getPublicationTimeNs()
         : followingTimeNanos;
   }

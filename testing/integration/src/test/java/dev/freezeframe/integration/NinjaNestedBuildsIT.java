@@ -75,15 +75,7 @@ class NinjaNestedBuildsIT {
   @ParameterizedTest
   @CsvSource({"first, true", "stamp, cp ../source object"})
   void nextBuildUndoesAnEditThroughExec(String task, String command) {
-    TestRun run = project.submitPaused();
-    run.runJson("break", task, "--at", "after", "--once");
-    run.resumeThroughApi();
-    run.waitUntilFrozen();
-    cluster
-        .getCli()
-        .run("exec", run.id(), task, "--", "sh", "-c", "echo experiment > ../source; " + command)
-        .expectSuccess();
-    project.resumeAndAttach(run);
+    executeAfterTask(task, "echo experiment > ../source; " + command);
     assertThat(project.resolveOutput("object")).hasContent("experiment");
 
     project.buildTargets();
@@ -206,6 +198,74 @@ class NinjaNestedBuildsIT {
   }
 
   @Test
+  void nextBuildUndoesAReplacedSourceWhoseModeHasChanged() throws IOException {
+    TestRun run = project.submitPaused();
+    Path replacement = project.writeFile("replacement", "experiment");
+    run.runJson("restart", "stamp", "--source", "source=" + replacement);
+    project.resumeAndAttach(run);
+    project.runScript("chmod g+w source");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "stamp"})
+  void withheldObjectStaysOutdatedAfterExec(String task) throws IOException {
+    project.buildTargets();
+    project.writeFile("source", "edited");
+    project.runScript("rm build/first");
+    executeAfterTask(task, "true");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("edited");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nextBuildUndoesAFailedOverrideOfExtractedSources(boolean isIncremental) throws IOException {
+    project.writeManifest(
+        """
+        build first: sh
+          c = cp -p ../source extracted; touch first
+        build stamp: sh first
+          c = test -z "$$SUFFIX" -a object -nt extracted || { cat extracted; printenv SUFFIX; true; } > object; $
+              test -z "$$SUFFIX" && touch stamp
+        """);
+    if (isIncremental) {
+      project.buildTargets();
+      project.runScript("rm build/stamp");
+    }
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "stamp", "--env", "SUFFIX=-experiment");
+    run.resumeThroughApi();
+    project.runNinja("--attach", run.id()).expectExitCode(1);
+    assertThat(project.resolveOutput("object")).hasContent("local-experiment");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  @Test
+  void nextBuildUndoesAnEditThroughExecIfTheSourceIsExtractedAgain() throws IOException {
+    project.writeManifest(
+        """
+        build first: sh
+          c = cp -p ../source extracted; touch first
+        build stamp: sh first
+          c = test object -nt extracted || cp extracted object; touch stamp
+        """);
+    executeAfterTask("stamp", "echo experiment > extracted; cp extracted object");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  @Test
   void restoredObjectStaysOlderThanItsSourceAfterAnOverride() throws IOException {
     project.runScript("printf outdated > backup; touch -d '2 minutes ago' backup");
     TestRun run = project.submitPaused();
@@ -235,5 +295,14 @@ class NinjaNestedBuildsIT {
     project.buildTargets();
 
     assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  private void executeAfterTask(String task, String script) {
+    TestRun run = project.submitPaused();
+    run.runJson("break", task, "--at", "after", "--once");
+    run.resumeThroughApi();
+    run.waitUntilFrozen();
+    cluster.getCli().run("exec", run.id(), task, "--", "sh", "-c", script).expectSuccess();
+    project.resumeAndAttach(run);
   }
 }
