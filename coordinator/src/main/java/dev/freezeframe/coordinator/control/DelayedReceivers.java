@@ -1,15 +1,16 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.coordinator.membership.Leases;
 import dev.freezeframe.coordinator.scheduler.EarlyReceivers;
 import dev.freezeframe.coordinator.scheduler.SchedulingView;
 import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
-import dev.freezeframe.protocol.ActivityReport.Activity;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
@@ -19,20 +20,25 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * The receivers whose timeouts must not advance: {@link EarlyReceivers}, and all that may wait for
- * a delayed task through files and channels. A task is delayed if it is ready but was lost or
- * matches no worker, if its dependency runs on a silent worker, awaits a held sender or is stopped
- * by a debugger, or if it executes as an early receiver. So is one that saves its result while a
- * worker is silent. The workers detect a live sender that is unreachable, and pass that on through
- * channels.
+ * a delayed task through files and channels. The workers detect a live sender that is unreachable,
+ * and pass that on through channels. A task is delayed if it:
+ *
+ * <ul>
+ *   <li>waits for the end of its superseded attempt;
+ *   <li>is ready, but was lost, matches no worker, or waits for its pool in order to run again;
+ *   <li>waits for something that a silent worker may have: a blob, room for a copy or a slot. For a
+ *       transfer it suffices that a peer does not answer the task's own worker;
+ *   <li>has a dependency that runs on a silent worker, awaits a held sender or is stopped by a
+ *       debugger;
+ *   <li>executes as an early receiver.
+ * </ul>
  */
 final class DelayedReceivers implements StateListener {
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
@@ -48,8 +54,7 @@ final class DelayedReceivers implements StateListener {
 
   private final LongSupplier logTimeMs;
   private final Function<Run, SchedulingView> schedulingViews;
-  private final Predicate<WorkerId> isSilent;
-  private final BooleanSupplier hasSilentWorker;
+  private final Leases leases;
   private final ObjIntConsumer<Run> onChanged;
   private final CoalescedAction immediateUpdate;
   private final CoalescedAction periodicUpdate;
@@ -61,13 +66,11 @@ final class DelayedReceivers implements StateListener {
       ControlThread thread,
       LongSupplier logTimeMs,
       Function<Run, SchedulingView> schedulingViews,
-      Predicate<WorkerId> isSilent,
-      BooleanSupplier hasSilentWorker,
+      Leases leases,
       ObjIntConsumer<Run> onChanged) {
     this.schedulingViews = schedulingViews;
     this.logTimeMs = logTimeMs;
-    this.isSilent = isSilent;
-    this.hasSilentWorker = hasSilentWorker;
+    this.leases = leases;
     this.onChanged = onChanged;
     this.immediateUpdate = new CoalescedAction(thread, this::updateRuns);
     this.periodicUpdate = new CoalescedAction(thread, UPDATE_INTERVAL, this::updateRuns);
@@ -109,14 +112,14 @@ final class DelayedReceivers implements StateListener {
   }
 
   private void updateRuns() {
-    boolean savesMayStall = !trackedRuns.isEmpty() && hasSilentWorker.getAsBoolean();
+    boolean hasSilentWorker = !trackedRuns.isEmpty() && leases.hasSilentWorker();
     trackedRuns.forEach(
         (run, tracked) -> {
           SchedulingView view = schedulingViews.apply(run);
           BitSet changed = tracked.receivers;
           BitSet early =
               tracked.earlyReceivers.findReceivers(logTimeMs.getAsLong(), view.isDeferred());
-          tracked.receivers = findReceiversOfDelayedTasks(run, view, early, savesMayStall);
+          tracked.receivers = findReceiversOfDelayedTasks(run, view, early, hasSilentWorker);
           tracked.receivers.or(early);
           changed.xor(tracked.receivers);
           changed.stream().forEach(task -> onChanged.accept(run, task));
@@ -125,22 +128,25 @@ final class DelayedReceivers implements StateListener {
   }
 
   private BitSet findReceiversOfDelayedTasks(
-      Run run, SchedulingView view, BitSet earlyReceivers, boolean savesMayStall) {
+      Run run, SchedulingView view, BitSet earlyReceivers, boolean hasSilentWorker) {
     IntStream roots =
         IntStream.range(0, run.getGraph().getTaskCount())
             .mapMulti(
                 (task, sink) -> {
                   TaskState state = run.getTask(task);
                   if (state.getPhase() == TaskState.Phase.ASSIGNED) {
-                    if (earlyReceivers.get(task) || (savesMayStall && isSaving(task, view))) {
+                    WorkerId worker = WorkerId.of(state.getCurrent().getWorker());
+                    if (earlyReceivers.get(task)
+                        || ((hasSilentWorker || view.awaitsHeldSender().test(task))
+                            && mayWaitForAnyWorker(task, worker, view))) {
                       sink.accept(task);
-                    } else if (view.awaitsHeldSender().test(task)
-                        || isSilent.test(WorkerId.of(state.getCurrent().getWorker()))) {
+                    } else if (view.awaitsHeldSender().test(task) || leases.isSilent(worker)) {
                       Arrays.stream(run.getGraph().getDependents(task))
                           .filter(next -> run.getTask(next).getPhase() == TaskState.Phase.PENDING)
                           .forEach(sink);
                     }
-                  } else if (lacksWorker(run, task, view)) {
+                  } else if ((state.getPhase() == TaskState.Phase.PENDING && state.hasUnreaped())
+                      || lacksWorker(run, task, view, hasSilentWorker)) {
                     sink.accept(task);
                   }
                 });
@@ -152,19 +158,37 @@ final class DelayedReceivers implements StateListener {
     return receivers;
   }
 
-  /** The leader does not know which worker takes the second copy, so it may be a silent one. */
-  private static boolean isSaving(int task, SchedulingView view) {
-    return task < view.activities().size()
-        && view.activities().get(task) == Activity.SAVING_OUTPUTS;
+  /** The leader does not know with which worker a task exchanges blobs. */
+  private boolean mayWaitForAnyWorker(int task, WorkerId worker, SchedulingView view) {
+    if (task >= view.activities().size() || leases.mayBeReconnecting(worker)) {
+      return false;
+    }
+    return switch (view.activities().get(task)) {
+      case FETCHING_INPUTS, SAVING_OUTPUTS -> true;
+      case WAITING_FOR_SLOT -> leases.isSilent(worker);
+      case EXECUTING, RECEIVING, POLLING, UNRECOGNIZED -> false;
+    };
   }
 
-  /** A deferred task waits for other tasks, which may in turn wait for a timeout. */
-  private static boolean lacksWorker(Run run, int task, SchedulingView view) {
-    return run.isReady(task)
-        && !view.isDeferred().test(task)
-        && (wasLost(run.getTask(task))
-            || view.blockingReasons().get(run.getGraph().getRequirements(task))
-                == SchedulingView.BlockingReason.MATCHING_WORKER);
+  /**
+   * A deferred task waits for other tasks, which may in turn wait for a timeout. A wait for any
+   * free worker is ordinary on a busy cluster.
+   */
+  private static boolean lacksWorker(
+      Run run, int task, SchedulingView view, boolean hasSilentWorker) {
+    if (!run.isReady(task) || view.isDeferred().test(task)) {
+      return false;
+    }
+    TaskState state = run.getTask(task);
+    Requirements requirements = run.getGraph().getRequirements(task);
+    return wasLost(state)
+        || switch (view.blockingReasons().get(requirements)) {
+          case MATCHING_WORKER -> true;
+          case POOL -> hasSilentWorker || state.getEarlierCount() > 0;
+          case FREE_CAPACITY -> hasSilentWorker && requirements.getLabelsCount() > 0;
+          case CYCLE_MEMORY, JOB_LIMIT -> false;
+          case null -> false;
+        };
   }
 
   private static boolean wasLost(TaskState state) {

@@ -77,8 +77,7 @@ final class Leader {
             thread,
             () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()),
             scheduler::createView,
-            leases::isSilent,
-            leases::hasSilentWorker,
+            leases,
             publisher::sendAssignment);
     var topology =
         new TopologyPlanner(

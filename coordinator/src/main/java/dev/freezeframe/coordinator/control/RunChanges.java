@@ -132,6 +132,7 @@ final class RunChanges {
             .setSuspended(state.getSuspended())
             .setUpstreamRerunCount(state.getUpstreamRerunCount())
             .setUpstreamDelayed(isUpstreamDelayed.test(attempt.getTask()))
+            .setRunHasChannels(run.getGraph().hasChannels())
             .setTaskName(plan.getName())
             .setFollowsDisturbed(disturbedCount > 0)
             // A task with channels could wait for a frozen peer, and so defer the pause forever.

@@ -39,6 +39,7 @@ public final class Leases implements SessionListener, StateListener {
   private final BiConsumer<WorkerSession, LeaseRequest> grants;
   private final long fenceTimeoutNanos;
   private final long silenceTimeoutNanos;
+  private final long startNanos;
   private final CoalescedAction confirmation;
 
   /** When each live worker's lease was last extended, oldest first. */
@@ -73,6 +74,7 @@ public final class Leases implements SessionListener, StateListener {
     this.grants = grants;
     this.fenceTimeoutNanos = fenceTimeout.toNanos();
     this.silenceTimeoutNanos = fenceTimeoutNanos / 3;
+    this.startNanos = thread.getNanoTime();
     this.confirmation =
         new CoalescedAction(thread, CONFIRMATION_BATCH_DELAY, this::confirmRequests);
     cluster.getWorkers().keySet().forEach(this::onWorkerChanged);
@@ -129,6 +131,11 @@ public final class Leases implements SessionListener, StateListener {
   /** A worker that has yet to find this leader counts, since it may have failed earlier. */
   public boolean isSilent(WorkerId worker) {
     return !isReachable(worker);
+  }
+
+  /** Returns whether the worker is silent, but has not had time to find this leader. */
+  public boolean mayBeReconnecting(WorkerId worker) {
+    return isSilent(worker) && thread.getNanoTime() - startNanos < silenceTimeoutNanos;
   }
 
   /** Returns whether any worker that has not been fenced is silent. */

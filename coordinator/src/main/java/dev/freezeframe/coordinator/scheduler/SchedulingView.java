@@ -14,7 +14,8 @@ import java.util.function.IntPredicate;
  * @param activities by task index; meaningful for assigned tasks
  * @param blockingReasons why ready tasks with those requirements are not being placed
  * @param isDeferred whether a task is held back until the tasks that it receives from have started
- * @param awaitsHeldSender whether a held sender or a debugger delays the end of a task
+ * @param awaitsHeldSender whether a held sender, a debugger or a silent peer delays the end of a
+ *     task
  * @param unreachablePeers the live workers to which a worker cannot connect
  */
 public record SchedulingView(

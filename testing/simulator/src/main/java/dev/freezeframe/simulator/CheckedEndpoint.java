@@ -106,6 +106,16 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
+  public void setTransferring(boolean transferring) {
+    attempt.endpoint.setTransferring(transferring);
+  }
+
+  @Override
+  public boolean hasSilentPeer() {
+    return attempt.endpoint.hasSilentPeer();
+  }
+
+  @Override
   public boolean hasUnconfirmedTimeout() {
     return attempt.endpoint.hasUnconfirmedTimeout();
   }

@@ -62,6 +62,7 @@ final class SimulatedAttempt implements TaskExecution {
         () -> {
           if (!simulation.state.isCurrent(id)
               || TaskStates.isSuspended(simulation.state.getTask(id))
+              || simulation.fetchBlockedTasks.contains(id.getTask())
               || simulation.log.getLeader().isEmpty()) {
             return false;
           }

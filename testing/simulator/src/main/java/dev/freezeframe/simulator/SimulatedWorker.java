@@ -167,6 +167,7 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
               : Optional.empty();
     }
     topology = next;
+    getHub().setPeers(next.getPeersList());
   }
 
   @Override

@@ -8,9 +8,11 @@ import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.transport.config.RetentionConfig;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -19,6 +21,9 @@ import java.util.stream.Stream;
 final class Simulation {
   /** Longer than the fence timeout, so a fault ends on either side of every protocol timeout. */
   static final int MAX_FAULT_MS = 6000;
+
+  /** The indexes of the tasks that cannot fetch their inputs. */
+  final Set<Integer> fetchBlockedTasks = new HashSet<>();
 
   final EventQueue events;
   final ClusterShape shape;

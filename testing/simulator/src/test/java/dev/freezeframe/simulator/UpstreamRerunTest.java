@@ -455,6 +455,113 @@ final class UpstreamRerunTest {
     assertThat(scenario.finishRun()).containsExactly(1, 2);
   }
 
+  @Test
+  void receiverOutlastsThePendingRestartOfItsSender() {
+    scenario.addTask(CONNECT, computeFor(1), sendTo(1)).addReceivers(1);
+    scenario.addTask(CONNECT, receiveWithin(2));
+    scenario.startRun();
+
+    scenario.getWorkerOf(0).getProcess().stall(Scenario.BEYOND_FENCE_TIMEOUT);
+    scenario.sendCommand(Commands.createRestart(0));
+    scenario.waitUntil(() -> scenario.getTask(0).hasUnreaped());
+
+    assertReceiverGetsTheMessage(1);
+  }
+
+  @Test
+  void receiverOutlastsAnUndeliveredAssignmentOfItsSender() {
+    SimulatedWorker worker = List.copyOf(scenario.simulation.getWorkers()).getLast();
+    scenario.addTask(computeFor(1));
+    scenario
+        .addTask(CONNECT, sendTo(2))
+        .addDependencies(0)
+        .addReceivers(2)
+        .getRequirementsBuilder()
+        .putLabels(SimulatedWorker.ID_LABEL, worker.getId());
+    scenario.addTask(CONNECT, new Instruction.Call(createReceive(1100))).addDependencies(0);
+    scenario.startRun();
+    scenario.simulation.runFor(Duration.ofMillis(200));
+
+    scenario.isolateWorker(worker);
+    scenario.simulation.runFor(Duration.ofMillis(2000));
+
+    assertThat(scenario.getTask(1).getPhase()).isEqualTo(TaskState.Phase.ASSIGNED);
+    assertThat(scenario.getTask(2).getCurrent().getHasExpiredWait()).isFalse();
+  }
+
+  @Test
+  void receiverOutlastsAFetchThatWaitsForASilentWorker() {
+    SimulatedWorker idleWorker = List.copyOf(scenario.simulation.getWorkers()).getLast();
+    scenario.addTask(CONNECT, sendTo(1)).addReceivers(1);
+    scenario.addTask(CONNECT, receiveWithin(2));
+    scenario.simulation.fetchBlockedTasks.add(0);
+    scenario.startRun();
+    assertThat(List.of(scenario.getWorkerOf(0), scenario.getWorkerOf(1)))
+        .doesNotContain(idleWorker);
+    Duration stall = ClusterShape.FENCE_TIMEOUT.minusMillis(500);
+
+    idleWorker.getProcess().stall(stall);
+    scenario.simulation.runFor(stall);
+    scenario.simulation.fetchBlockedTasks.clear();
+
+    assertReceiverGetsTheMessage(1);
+  }
+
+  @Test
+  void receiverOutlastsTheSilenceOfAWorkerThatHoldsThePoolSlotOfItsSender() {
+    scenario.poolDepths.put("pool", 1);
+    scenario.addTask(computeFor(1)).setPriority(1000).getRequirementsBuilder().setPool("pool");
+    scenario.addTask(CONNECT, sendTo(2)).addReceivers(2).getRequirementsBuilder().setPool("pool");
+    scenario.addTask(CONNECT, receiveWithin(2));
+    scenario.startRun();
+
+    scenario.getWorkerOf(0).getProcess().stall(Duration.ofMillis(2300));
+
+    assertReceiverGetsTheMessage(2);
+  }
+
+  @Test
+  void receiverOutlastsTheWaitOfARestartedSenderForItsPool() {
+    scenario.poolDepths.put("pool", 1);
+    scenario
+        .addTask(CONNECT, computeFor(1), sendTo(1))
+        .addReceivers(1)
+        .setPriority(1000)
+        .getRequirementsBuilder()
+        .setPool("pool");
+    scenario.addTask(CONNECT, receiveWithin(3));
+    scenario.addTask(computeFor(20)).getRequirementsBuilder().setPool("pool");
+
+    restartFirstTaskAfter(3);
+
+    assertThat(scenario.finishRun()).containsExactly(2, 2, 1);
+    assertReceiverGetsTheMessage(1);
+  }
+
+  @Test
+  void receiverOutlastsASaveOnAWorkerThatReachesOnlyTheLeader() {
+    scenario.addTask(computeFor(1));
+    // The label keeps the sender from starting early beside its dependency.
+    scenario
+        .addTask(CONNECT, sendTo(2))
+        .addDependencies(0)
+        .addReceivers(2)
+        .getRequirementsBuilder()
+        .putLabels(SimulatedWorker.ID_LABEL, "worker-3");
+    scenario.addTask(CONNECT, new Instruction.Call(createReceive(3300)));
+    scenario.startRun();
+
+    String isolatedId = scenario.getWorkerOf(0).getId();
+    scenario.simulation.getWorkers().stream()
+        .filter(worker -> !worker.getId().equals(isolatedId))
+        .forEach(worker -> scenario.simulation.network.blockFrames(isolatedId, worker.getId()));
+    scenario.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(scenario.getTask(2).getCurrent().getHasExpiredWait()).isFalse();
+    scenario.simulation.network.removeFaults();
+
+    assertReceiverGetsTheMessage(2);
+  }
+
   private void restartFirstTaskAfter(int seconds) {
     scenario.startRun();
     scenario.simulation.runFor(Duration.ofSeconds(seconds));
@@ -476,7 +583,10 @@ final class UpstreamRerunTest {
   }
 
   private static Instruction receiveWithin(int seconds) {
-    return new Instruction.Call(
-        new Request.Receive(1, OptionalLong.of(Duration.ofSeconds(seconds).toNanos())));
+    return new Instruction.Call(createReceive(seconds * 1000));
+  }
+
+  private static Request createReceive(int timeoutMs) {
+    return new Request.Receive(1, OptionalLong.of(Duration.ofMillis(timeoutMs).toNanos()));
   }
 }

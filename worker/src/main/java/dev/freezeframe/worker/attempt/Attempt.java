@@ -138,6 +138,7 @@ public final class Attempt {
     if (assignment.getUpstreamDelayed()) {
       ports.endpoint().setUpstreamDelayed(true);
     }
+    updateTransferring();
     ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
   }
 
@@ -624,9 +625,13 @@ public final class Attempt {
   /** Whatever has delayed the commit of a sender can also delay that of this attempt. */
   private void updateAwaitsHeldSender() {
     boolean awaits =
-        stage == Stage.EXECUTING
-            ? ports.endpoint().awaitsHeldSender()
-            : stage == Stage.SAVED && ports.endpoint().hasSenderClosedBeforeCommit();
+        switch (stage) {
+          case PREPARING, SAVING ->
+              assignment.getRunHasChannels() && ports.endpoint().hasSilentPeer();
+          case EXECUTING -> ports.endpoint().awaitsHeldSender();
+          case SAVED -> ports.endpoint().hasSenderClosedBeforeCommit();
+          default -> false;
+        };
     if (awaitsHeldSender != awaits && isLive()) {
       awaitsHeldSender = awaits;
       reportActivity();
@@ -682,6 +687,13 @@ public final class Attempt {
           .log("{} -> {}: {}", stage, next, reason);
     }
     stage = next;
+    updateTransferring();
+  }
+
+  private void updateTransferring() {
+    if (assignment.getRunHasChannels()) {
+      ports.endpoint().setTransferring(stage == Stage.PREPARING || stage == Stage.SAVING);
+    }
   }
 
   private void postTransition(Stage from, Stage to) {
@@ -790,7 +802,7 @@ public final class Attempt {
     }
 
     @Override
-    public void onDebuggerStopChanged() {
+    public void onDelayChanged() {
       postEvent(() -> updateAwaitsHeldSender());
     }
 

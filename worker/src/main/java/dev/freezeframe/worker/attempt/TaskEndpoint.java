@@ -102,6 +102,16 @@ public interface TaskEndpoint {
     return false;
   }
 
+  /**
+   * Sets whether the attempt exchanges blobs with other workers, which are probed if that lasts.
+   */
+  default void setTransferring(boolean transferring) {}
+
+  /** Returns whether a peer has failed to answer during the current transfer. */
+  default boolean hasSilentPeer() {
+    return false;
+  }
+
   /** Gives each waiting receive its whole timeout again. */
   default void restartReceiveTimeouts() {}
 
@@ -152,8 +162,8 @@ public interface TaskEndpoint {
      */
     default void onCallHeld(boolean held) {}
 
-    /** Reports that a debugger's stop of the task has begun or ended. */
-    default void onDebuggerStopChanged() {}
+    /** Reports that a debugger's stop of the task, or the silence of a peer, has begun or ended. */
+    default void onDelayChanged() {}
 
     /** Reports that a process has closed its connection before the reply to a call. */
     default void onCallAbandoned() {}

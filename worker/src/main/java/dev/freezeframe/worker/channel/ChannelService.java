@@ -80,6 +80,7 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
   /** Replaces the peers that receive cut backups, and by which isolation is judged. */
   public void applyTopology(Topology topology) {
     cuts.setPeers(topology.getPeersList());
+    loop.execute(() -> peers.getHub().setPeers(topology.getPeersList()));
     loop.execute(() -> peers.getPartitionDetector().setPeers(topology.getPeersList()));
   }
 

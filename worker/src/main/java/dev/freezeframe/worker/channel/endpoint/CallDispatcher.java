@@ -214,7 +214,7 @@ final class CallDispatcher {
 
   void setStoppedByDebugger(boolean stopped) {
     freezeNotices.setStoppedByDebugger(stopped);
-    listener.onDebuggerStopChanged();
+    listener.onDelayChanged();
   }
 
   private void reportHeldCalls() {
@@ -514,7 +514,8 @@ final class CallDispatcher {
 
   /**
    * Returns whether a call whose time is up may report that. It has to wait until the senders are
-   * known to have been able to send, unless it is a repeated poll, whose task may have other work.
+   * known to have been able to send, and for messages that are known to be saved, unless it is a
+   * repeated poll, whose task may have other work.
    */
   private boolean tryExpireCall(Call call, boolean isPoll) {
     if (gate.stepping()) {
@@ -529,7 +530,7 @@ final class CallDispatcher {
       inbox.getUnconfirmedPolls().recordEmptyPoll();
       return true;
     }
-    if (isSenderHeld()) {
+    if (isSenderHeld() || inbox.awaitsSavedMessages()) {
       call.expiryNanos = OptionalLong.empty();
       return false;
     }

@@ -49,6 +49,13 @@ public final class ChannelHub {
     }
   }
 
+  /** Replaces the workers that are probed during a slow transfer. */
+  public void setPeers(List<WorkerAddress> peers) {
+    synchronized (context) {
+      context.peers = peers;
+    }
+  }
+
   public void handlePull(PullOrigin origin, ChannelPull pull) {
     synchronized (context) {
       Endpoint sender = endpoints.get(pull.getSender());

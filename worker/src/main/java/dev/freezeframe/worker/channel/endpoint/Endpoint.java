@@ -77,6 +77,7 @@ public final class Endpoint implements TaskEndpoint {
   private final Outbox outbox;
   private final Variables variables = new Variables();
   private final CallDispatcher dispatcher;
+  private final TransferMonitor transferMonitor;
   private final Listener listener;
   private final List<Runnable> safepointCallbacks = new ArrayList<>();
   private Supplier<CompletableFuture<?>> cutListener =
@@ -92,6 +93,7 @@ public final class Endpoint implements TaskEndpoint {
         new Outbox(context, attempt, this::dispatchCalls, listener::onDisturbedReceiverReplaced);
     this.listener = listener;
     this.dispatcher = new CallDispatcher(context, inbox, outbox, variables, listener);
+    this.transferMonitor = new TransferMonitor(context, listener::onDelayChanged);
   }
 
   public AttemptId getAttempt() {
@@ -293,6 +295,20 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
+  public void setTransferring(boolean transferring) {
+    synchronized (context) {
+      transferMonitor.setEnabled(transferring);
+    }
+  }
+
+  @Override
+  public boolean hasSilentPeer() {
+    synchronized (context) {
+      return transferMonitor.hasSilentPeer();
+    }
+  }
+
+  @Override
   public void restartReceiveTimeouts() {
     synchronized (context) {
       dispatcher.restartReceiveTimeouts();
@@ -402,6 +418,7 @@ public final class Endpoint implements TaskEndpoint {
 
   void destroy() {
     dispatcher.stopMonitoring();
+    transferMonitor.setEnabled(false);
     markExited();
     outbox.releaseResources();
     cut = Optional.empty();

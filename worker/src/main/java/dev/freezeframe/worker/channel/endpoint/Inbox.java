@@ -87,9 +87,12 @@ final class Inbox {
   /** See {@link LogPuller#listRequiredWorkers}. */
   Set<List<WorkerAddress>> listRequiredWorkers() {
     Set<List<WorkerAddress>> required = new LinkedHashSet<>();
-    pullers.values().forEach(puller -> required.add(puller.listRequiredWorkers()));
-    required.remove(List.<WorkerAddress>of());
+    pullers.values().forEach(puller -> required.addAll(puller.listRequiredWorkers()));
     return required;
+  }
+
+  boolean awaitsSavedMessages() {
+    return pullers.values().stream().anyMatch(LogPuller::awaitsSavedMessages);
   }
 
   boolean hasUnassignedSender() {

@@ -48,6 +48,7 @@ final class LogPuller {
   private long fetchedCount;
   private long backlogBytes;
   private int nextRecordBytes;
+  private boolean hasReadSavedLog;
 
   /** The size of the log, for as long as its sender reports that it is frozen. */
   private OptionalLong frozenLogBytes = OptionalLong.empty();
@@ -83,15 +84,30 @@ final class LogPuller {
     return !source.hasLive() && !source.hasSaved();
   }
 
-  /** Returns the workers of which one must be reachable for further messages to arrive, if any. */
-  List<WorkerAddress> listRequiredWorkers() {
+  /**
+   * Returns groups of workers. Further messages are late unless one worker of each is reachable.
+   * The first read of a saved log may wait for any of its holders.
+   */
+  List<List<WorkerAddress>> listRequiredWorkers() {
     if (state == State.STOPPED || isFetched()) {
       return List.of();
     }
     if (source.hasLive()) {
-      return List.of(source.getLive());
+      return List.of(List.of(source.getLive()));
     }
-    return buffer.isEmpty() ? source.getSaved().getHoldersList() : List.of();
+    if (!awaitsSavedMessages()) {
+      return List.of();
+    }
+    List<WorkerAddress> holders = source.getSaved().getHoldersList();
+    return hasReadSavedLog ? List.of(holders) : holders.stream().map(List::of).toList();
+  }
+
+  /** Returns whether the next message is in a saved log that has a holder. */
+  boolean awaitsSavedMessages() {
+    return state != State.STOPPED
+        && source.getSaved().getHoldersCount() > 0
+        && !isFetched()
+        && buffer.isEmpty();
   }
 
   PrefetchBuffer getBuffer() {
@@ -202,6 +218,7 @@ final class LogPuller {
       scheduleRetry();
       return;
     }
+    hasReadSavedLog = source.hasSaved();
     if (recordCount > 0) {
       buffer.addRecords(data.getRecords());
     }

@@ -49,8 +49,12 @@ final class PeerProbes {
 
   /** Probes {@code worker}, and runs {@code listener} at each answer until it is removed. */
   void probeWorker(WorkerAddress worker, Runnable listener) {
+    peersByWorker.computeIfAbsent(worker, this::addPeer).listeners.add(listener);
+    probeWorker(worker);
+  }
+
+  void probeWorker(WorkerAddress worker) {
     Peer peer = peersByWorker.computeIfAbsent(worker, this::addPeer);
-    peer.listeners.add(listener);
     if (!isAtOrAfter(peer.unansweredProbeNanos, context.getNanoTime() - MIN_PROBE_INTERVAL_NANOS)) {
       sendProbe(peer);
     }

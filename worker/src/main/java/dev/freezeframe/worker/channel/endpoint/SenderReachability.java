@@ -73,7 +73,7 @@ final class SenderReachability {
     return puller.isSenderUnassigned()
         ? isLeaderSilent
         : failedCheckCount >= MAX_FAILED_CHECK_COUNT
-            && pendingGroups.containsKey(puller.listRequiredWorkers());
+            && puller.listRequiredWorkers().stream().anyMatch(pendingGroups::containsKey);
   }
 
   /** A disabled monitor sends no probe and keeps its last verdict. */

@@ -19,6 +19,9 @@ final class WorkerContext {
 
   final PeerProbes probes = new PeerProbes(this);
 
+  /** The workers that usually take the second copy of a result. */
+  List<WorkerAddress> peers = List.of();
+
   private final ControlThread timers;
   private final Map<WorkerAddress, Set<LogPuller>> pullersByWorker = new HashMap<>();
   private long leaseExpiryNanos;

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.SavedChannel;
+import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -141,30 +142,50 @@ class UnreachableSenderTest {
 
   @Test
   void savedLogWithoutAReachableHolderHoldsTheCall() {
-    AttemptId attempt = sender.endpoint.getAttempt();
-    cluster.storage.storeChunks(
-        attempt, List.of(new LogStorage.Chunk(1, 0, ByteString.copyFrom(new byte[100]))));
-    cluster.storage.failing = true;
     disconnectSender();
-    receiver.endpoint.updateSource(
-        ChannelSource.newBuilder()
-            .setSender(attempt)
-            .setReceiver(receiver.endpoint.getAttempt())
-            .setSaved(
-                SavedChannel.newBuilder()
-                    .addHolders(FakeCluster.getAddress(0))
-                    .setState(
-                        OutboundState.newBuilder()
-                            .setReceiver(1)
-                            .setSentCount(1)
-                            .setLog(Digest.newBuilder().setSizeBytes(100))))
-            .build());
+    setUnreadableSavedSource(FakeCluster.getAddress(0));
     receiver.call(createReceive(TIMEOUT));
 
     advanceTime(OUTAGE);
 
     assertThat(receiver.replies).isEmpty();
     assertThat(receiver.callHeld).isTrue();
+  }
+
+  /** A fetch that is merely slow is no delay, since the next attempt would meet it again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receiveDoesNotTimeOutWhileSavedMessagesAreBeingFetched(boolean isOneHolderSilent) {
+    if (isOneHolderSilent) {
+      disconnectSender();
+    }
+    setUnreadableSavedSource(FakeCluster.getAddress(0), FakeCluster.getAddress(1));
+    receiver.call(createReceive(TIMEOUT));
+
+    advanceTime(OUTAGE);
+
+    assertThat(receiver.replies).isEmpty();
+    assertThat(receiver.callHeld).isEqualTo(isOneHolderSilent);
+  }
+
+  private void setUnreadableSavedSource(WorkerAddress... holders) {
+    AttemptId attempt = sender.endpoint.getAttempt();
+    cluster.storage.storeChunks(
+        attempt, List.of(new LogStorage.Chunk(1, 0, ByteString.copyFrom(new byte[100]))));
+    cluster.storage.failing = true;
+    receiver.endpoint.updateSource(
+        ChannelSource.newBuilder()
+            .setSender(attempt)
+            .setReceiver(receiver.endpoint.getAttempt())
+            .setSaved(
+                SavedChannel.newBuilder()
+                    .addAllHolders(List.of(holders))
+                    .setState(
+                        OutboundState.newBuilder()
+                            .setReceiver(1)
+                            .setSentCount(1)
+                            .setLog(Digest.newBuilder().setSizeBytes(100))))
+            .build());
   }
 
   @ParameterizedTest
