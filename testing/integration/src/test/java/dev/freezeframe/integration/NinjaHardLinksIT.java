@@ -2,7 +2,6 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
@@ -22,25 +21,26 @@ class NinjaHardLinksIT {
   private final NinjaProject project = new NinjaProject(cluster);
 
   @ParameterizedTest
-  @ValueSource(strings = {"rm staged", "mv staged moved", "ln staged third"})
+  @ValueSource(strings = {"rm -rf stage", "mv stage moved", "ln stage/app third"})
   void changeOfOneNameKeepsTheNewContentOfAnother(String command) throws IOException {
-    TaskProbe probe = cluster.createProbe();
-    project.writeFile("late.sh", probe.createCommand("wait_for_gate end; " + command));
     project.writeManifest(
         """
         build app: sh
           c = rm app && echo new > app
         build late: sh
-          c = sh ../late.sh && touch late
-        """);
-    project.runScript("cd build && echo old > app && ln app staged");
+          c = %s && touch late
+        """
+            .formatted(command));
+    project.runScript("cd build && echo old > app && mkdir stage && ln app stage/app");
     TestRun run = project.submitPaused();
-    run.resume();
+    run.runJson("break", "late", "--at", "after", "--once");
+    run.runJson("step", "late");
+    run.waitUntilFrozen();
+    run.runJson("step", "app");
     run.waitForTaskState("app", "succeeded");
 
-    probe.openGate("end");
-
     project.resumeAndAttach(run);
+
     assertThat(project.resolveOutput("app")).hasContent("new");
   }
 
