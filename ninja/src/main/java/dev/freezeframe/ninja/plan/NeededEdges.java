@@ -43,6 +43,7 @@ public final class NeededEdges {
   private final Predicate<String> isHostPath;
   private final RecipeHashes recipes;
   private final TouchedInputs touchedInputs;
+  private final Map<String, String> executionReasonsByEdge;
   private final boolean rebuild;
   private final DyndepFiles dyndepFiles;
   private final AncestryHashes ancestries;
@@ -64,6 +65,7 @@ public final class NeededEdges {
       Predicate<String> isHostPath,
       RecipeHashes recipes,
       TouchedInputs touchedInputs,
+      Map<String, String> executionReasonsByEdge,
       boolean rebuild,
       List<String> targets) {
     this.graph = graph;
@@ -72,6 +74,7 @@ public final class NeededEdges {
     this.isHostPath = isHostPath;
     this.recipes = recipes;
     this.touchedInputs = touchedInputs;
+    this.executionReasonsByEdge = executionReasonsByEdge;
     this.rebuild = rebuild;
     this.dyndepFiles = new DyndepFiles(graph);
     this.ancestries = new AncestryHashes(graph, history::findRecord);
@@ -242,6 +245,10 @@ public final class NeededEdges {
     }
     if (!record.get().hasObservations() || !record.get().getExecutionReason().isEmpty()) {
       return new Verdict.Dirty(record.get().getExecutionReason());
+    }
+    String executionReason = executionReasonsByEdge.get(edge.getName());
+    if (executionReason != null) {
+      return new Verdict.Dirty(executionReason);
     }
     if (!record.get().getRecipeHash().equals(recipes.getHash(edge))) {
       return new Verdict.Dirty("its command, declared files, environment or labels have changed");

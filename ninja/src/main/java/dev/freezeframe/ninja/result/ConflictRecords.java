@@ -2,9 +2,11 @@ package dev.freezeframe.ninja.result;
 
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +19,8 @@ public final class ConflictRecords {
   public static void invalidateWriters(
       BuildGraph graph, BuildHistory history, List<StagedResult> results, OutputPublisher publisher)
       throws IOException {
-    Set<String> stalePaths = publisher.listStalePaths();
+    Set<String> stalePaths = new HashSet<>(publisher.listStalePaths());
+    stalePaths.addAll(publisher.listWithheldPaths());
     Set<String> repatchedPaths = publisher.listConflicts(SourceGuard.Objection.REPEATED_PATCH);
     SourceCreators creators = new SourceCreators(graph, history::findRecord);
     Map<String, String> pathsByEdge = new HashMap<>();
@@ -36,8 +39,29 @@ public final class ConflictRecords {
         }
       }
     }
+    addUndoneWriters(graph, history, results, publisher.getUndonePaths(), pathsByEdge);
     pathsByEdge.replaceAll((_, path) -> "the last build could not write " + path);
     invalidateEdges(graph, history, pathsByEdge);
+  }
+
+  /** An earlier publication has recorded these edges, which do not observe those paths. */
+  private static void addUndoneWriters(
+      BuildGraph graph,
+      BuildHistory history,
+      List<StagedResult> results,
+      Set<String> undonePaths,
+      Map<String, String> pathsByEdge) {
+    SourceCreators writers =
+        new SourceCreators(graph, history::findRecord, EdgeRecord::getSourceTreeOutputsList);
+    Set<String> currentEdges = new HashSet<>();
+    results.forEach(staged -> currentEdges.add(staged.result().getTaskName()));
+    for (String path : undonePaths) {
+      for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
+        writers.listCreators(path.substring(0, end)).stream()
+            .filter(name -> !currentEdges.contains(name))
+            .forEach(name -> pathsByEdge.putIfAbsent(name, path));
+      }
+    }
   }
 
   /** Makes the recorded edges among the keys of {@code reasonsByEdge} execute in the next build. */

@@ -60,6 +60,7 @@ public final class OutputPublisher {
   private final Set<String> changedOverrides = new TreeSet<>();
   private final Map<String, SourceGuard.Objection> objections = new HashMap<>();
   private final Set<String> editedPaths = new TreeSet<>();
+  private final Set<String> undonePaths = new TreeSet<>();
   private boolean trustsFileDigests;
 
   /**
@@ -124,6 +125,7 @@ public final class OutputPublisher {
     // Only attempts that have been superseded since an earlier publication have changed these.
     for (String path : published.listRunPaths()) {
       if (changes.findChange(path).isEmpty() && !overriddenPaths.contains(path)) {
+        undonePaths.add(path);
         changes.addChange(
             LocalChange.fromEntry(
                 changes.hasFileOrLinkAbove(path)
@@ -347,6 +349,23 @@ public final class OutputPublisher {
   /** Returns the edited files that are kept, and of which the run has no new version. */
   public Set<String> listRevertedPaths() {
     return listConflicts(SourceGuard.Objection.REVERTED_EDIT);
+  }
+
+  /** Returns whether a file lacks the version that a recorded execution has written. */
+  public boolean hasOmittedChanges() {
+    return hasConflicts() || !listWithheldPaths().isEmpty() || !undonePaths.isEmpty();
+  }
+
+  /** Returns the paths whose changes are left out because of {@code exec} or a restart. */
+  Set<String> listWithheldPaths() {
+    Set<String> paths = new TreeSet<>(execDependentPaths);
+    paths.addAll(changedOverrides);
+    return paths;
+  }
+
+  /** Returns the paths that lose the change of an earlier publication of the run. */
+  Set<String> getUndonePaths() {
+    return undonePaths;
   }
 
   /** Returns the paths whose new versions have been left out. */

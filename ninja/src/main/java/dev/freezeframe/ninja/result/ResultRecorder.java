@@ -240,6 +240,31 @@ public final class ResultRecorder {
         });
   }
 
+  /**
+   * Returns the recorded edges that the manifest lacks, and of whose {@link SourceTreeOutputs} the
+   * run has replaced one. They must execute if they return.
+   */
+  public Set<String> listReplacedAbsentEdges(List<StagedResult> results) throws IOException {
+    Map<String, List<String>> namesByPath = new HashMap<>();
+    for (String name : history.listAbsentEdges(graph)) {
+      for (String path : history.findRecord(name).orElseThrow().getSourceTreeOutputsList()) {
+        namesByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(name);
+      }
+    }
+    Set<String> names = new HashSet<>();
+    NavigableSet<String> paths = new TreeSet<>(namesByPath.keySet());
+    if (paths.isEmpty()) {
+      return names;
+    }
+    for (StagedResult staged : results) {
+      for (FileEntry output : files.listOutputs(staged)) {
+        SourceReplacements.listReplacedPaths(paths, output, files.getSubmittedView().roots())
+            .forEach(path -> names.addAll(namesByPath.getOrDefault(path, List.of())));
+      }
+    }
+    return names;
+  }
+
   private static List<String> omitPaths(List<String> paths, Set<String> omitted) {
     return paths.stream().filter(path -> !omitted.contains(path)).toList();
   }

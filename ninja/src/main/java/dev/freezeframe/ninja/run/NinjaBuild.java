@@ -522,7 +522,7 @@ public final class NinjaBuild {
       // The next call serializes only the digests that the recording has added.
       var _ = digests.serializeState();
       ByteString serializedHistory = historyState.awaitValue();
-      if (publisher.hasConflicts()) {
+      if (publisher.hasOmittedChanges()) {
         ConflictRecords.invalidateWriters(graph, history, results, publisher);
         serializedHistory = history.serializeState();
       }
@@ -583,6 +583,7 @@ public final class NinjaBuild {
     ResultRecorder recorder = new ResultRecorder(graph, dyndepFiles, history, files, revertedPaths);
     Map<String, BuildHistory.NewRecord> records = recorder.createRecords(results);
     RetainedHostEntries.addEntries(records, results, submittedFiles);
+    history.removeRecords(recorder.listReplacedAbsentEdges(results));
     history.updateRecords(records, graph);
   }
 

@@ -13,6 +13,7 @@ import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.plan.ScratchGlobs;
 import dev.freezeframe.ninja.plan.TouchTimes;
 import dev.freezeframe.ninja.plan.TouchedInputs;
+import dev.freezeframe.ninja.result.PartialNinjaBuilds;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.scan.SourceRoots;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
@@ -231,6 +232,7 @@ final class RunPlanner {
         isHostPath,
         recipes,
         new TouchedInputs(new TouchTimes(graph, history), stateDirectory.getPath(), localFiles),
+        PartialNinjaBuilds.explainUnpatchedEdges(graph, history),
         options.rebuild(),
         targets);
   }

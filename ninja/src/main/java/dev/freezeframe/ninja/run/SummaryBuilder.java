@@ -9,6 +9,7 @@ import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.plan.TouchTimes;
 import dev.freezeframe.ninja.plan.TouchedInputs;
+import dev.freezeframe.ninja.result.PartialNinjaBuilds;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.BuildSummaries;
 import dev.freezeframe.ninja.state.FileDigests;
@@ -90,6 +91,7 @@ final class SummaryBuilder {
             _ -> true,
             recipes,
             new TouchedInputs(touchTimes, stateDirectory.getPath(), localFiles),
+            PartialNinjaBuilds.explainUnpatchedEdges(graph, history),
             /* rebuild= */ false,
             graph.resolveTargets(targets));
     if (!edges.listOutdatedEdges().isEmpty()) {
@@ -115,6 +117,12 @@ final class SummaryBuilder {
             .listObservations(history.findRecord(edge.getName()).orElseThrow())
             .forEach(recorded -> observations.add(substitutes.getOrDefault(recorded, recorded)));
       }
+    }
+    if (sourceWriters.stream()
+        .anyMatch(
+            edge ->
+                history.findRecord(edge.getName()).orElseThrow().getPatchedSourcesCount() > 0)) {
+      observePath(graph.getLogFile().toString(), Observation.Kind.ENTRY);
     }
     for (String source : touchTimes.listSources(sourceWriters)) {
       observePath(source, Observation.Kind.TIMESTAMP);

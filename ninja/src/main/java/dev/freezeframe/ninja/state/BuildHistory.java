@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.state;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +17,7 @@ import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.TableUsage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -143,10 +145,10 @@ public final class BuildHistory {
         .toList();
   }
 
-  /** Adds or replaces records by edge name, and drops those of edges that {@code graph} lacks. */
+  /** Adds or replaces records by edge name, and drops the obsolete ones. */
   public void updateRecords(Map<String, NewRecord> newRecords, BuildGraph graph)
       throws IOException {
-    records.keySet().removeIf(name -> !graph.isGenerated(name) || newRecords.containsKey(name));
+    records.keySet().removeIf(name -> isObsolete(name, graph) || newRecords.containsKey(name));
     SortedMap<String, NewRecord> reusable = new TreeMap<>();
     newRecords.forEach(
         (name, added) -> {
@@ -164,6 +166,26 @@ public final class BuildHistory {
     tables.keySet().retainAll(namesByTable.keySet());
     usages.keySet().retainAll(namesByTable.keySet());
     namesByTable.forEach(this::updateUsage);
+  }
+
+  /** Returns the names of the recorded edges that {@code graph} lacks. */
+  public List<String> listAbsentEdges(BuildGraph graph) {
+    return records.keySet().stream().filter(name -> !graph.isGenerated(name)).toList();
+  }
+
+  /** Call {@link #updateRecords} afterwards, which releases their tables. */
+  public void removeRecords(Set<String> edgeNames) {
+    records.keySet().removeAll(edgeNames);
+  }
+
+  /**
+   * As in the log of {@code ninja}, an edge may return with another option, branch or manifest. Its
+   * record stays for as long as its first output does.
+   */
+  private static boolean isObsolete(String edgeName, BuildGraph graph) {
+    return !graph.isGenerated(edgeName)
+        && (graph.findProducer(edgeName).isPresent()
+            || !Files.exists(graph.getBuildDirectory().resolve(edgeName), NOFOLLOW_LINKS));
   }
 
   /** Returns the records as a serialized {@link BuildState}. */

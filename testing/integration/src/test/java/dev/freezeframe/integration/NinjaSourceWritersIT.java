@@ -1,0 +1,154 @@
+package dev.freezeframe.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An edge that writes an undeclared source runs again if, and only if, its change is missing. */
+@EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
+class NinjaSourceWritersIT {
+  private static final String PATCH_EDGES =
+      """
+      build patched: sh
+        c = echo patched >> ../source && touch patched
+      build product: sh patched ../source
+        c = cp ../source product
+      """;
+
+  @RegisterExtension
+  static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+
+  private final NinjaProject project = new NinjaProject(cluster);
+
+  @BeforeEach
+  void markProjectDirectory() throws IOException {
+    Files.createDirectory(project.directory().resolve(".git"));
+  }
+
+  @Test
+  void sourceThatExecHasWithheldIsWrittenInTheNextBuild() throws IOException {
+    buildAndEditGenerator();
+    TestRun run = project.submitPaused();
+    run.runJson("break", "tool", "--at", "after");
+    run.resumeThroughApi();
+    run.waitUntilFrozen();
+    cluster.runCommand("exec", run.id(), "tool", "--", "true").expectSuccess();
+    project.resumeAndAttach(run);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("product")).hasContent("new");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void sourceThatAttachHasUndoneIsWrittenInTheNextBuild() throws IOException {
+    buildAndEditGenerator();
+    String run = project.runNinja().expectSuccess().parseJson().path("run").asText();
+    var _ = cluster.runCommand("restart", run, "tool", "--command", "false");
+    project.runNinja("--attach", run).expectExitCode(1);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("product")).hasContent("new");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  void patchOfAReplacedSourceIsAppliedToTheLocalFileInTheNextBuild() throws IOException {
+    Path source = project.writeFile("source", "original\n");
+    Path replacement =
+        Files.writeString(cluster.createDirectory("fix").resolve("source"), "replacement\n");
+    project.writeManifest(PATCH_EDGES);
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "product", "--source", source + "=" + replacement);
+    project.resumeAndAttach(run);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("product")).hasContent("original\npatched");
+  }
+
+  @Test
+  void edgesThatReturnToTheManifestAreUpToDate() throws IOException {
+    Path source = project.writeFile("source", "original\n");
+    project.writeManifest(PATCH_EDGES);
+    project.buildTargets();
+    project.writeManifest("build other: sh\n  c = touch other\n");
+    project.buildTargets();
+    project.writeManifest(PATCH_EDGES);
+
+    assertThat(project.buildTargets()).isEmpty();
+
+    assertThat(source).hasContent("original\npatched");
+  }
+
+  @Test
+  void patchThatReturnsToTheManifestFollowsAnExtractionInItsAbsence() throws IOException {
+    String extraction =
+        "build extracted: sh ../version\n  c = cp ../version ../source && touch extracted\n";
+    String patch =
+        "build patched: sh extracted\n  c = echo patched >> ../source && touch patched\n";
+    project.writeFile("version", "1\n");
+    project.writeManifest(extraction + patch);
+    project.buildTargets();
+    project.writeFile("version", "2\n");
+    project.writeManifest(extraction);
+    project.buildTargets();
+    project.writeManifest(extraction + patch);
+
+    project.buildTargets();
+
+    assertThat(project.directory().resolve("source")).hasContent("2\npatched");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source", "../source"})
+  void patchFollowsAnExtractionThatNinjaHasRepeatedAlone(String source) throws IOException {
+    NinjaProject.assumeInstalled("ninja");
+    project.writeManifest(
+        """
+        build extracted: sh
+          c = echo original > %1$s && touch extracted
+        build patched: sh extracted
+          c = echo patched >> %1$s && touch patched
+        build product: sh patched
+          c = cp %1$s product
+        """
+            .formatted(source));
+    project.buildTargets();
+    assertThat(project.buildTargets()).isEmpty();
+    project.runScript("ninja -C build extracted");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput(source)).hasContent("original\npatched");
+    assertThat(project.resolveOutput("product")).hasContent("original\npatched");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  private void buildAndEditGenerator() throws IOException {
+    project.writeFile("version", "old");
+    project.writeManifest(
+        """
+        build tool: sh ../version
+          c = cp ../version tool
+        build generated: sh tool ../version
+          c = cat ../version > ../header && touch generated
+        build product: sh || generated
+          c = cp ../header product
+        """);
+    project.buildTargets();
+    project.writeFile("version", "new");
+  }
+}
