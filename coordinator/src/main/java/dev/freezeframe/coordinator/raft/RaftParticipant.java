@@ -159,15 +159,18 @@ final class RaftParticipant {
     return Optional.empty();
   }
 
-  /** Adds a leader's unsynced entries, for which it may already have counted acknowledgements. */
+  /**
+   * Adds the unsynced entries that a leader has sent, for which it may already have counted
+   * acknowledgements. Takes none of SOFAJRaft's locks, which are held while its disk is stalled.
+   */
   ReplicaStatus includeUnsyncedEntries(ReplicaStatus stored) {
     State state = node.getNodeState();
     if (state != State.STATE_LEADER && state != State.STATE_TRANSFERRING) {
       return stored;
     }
-    long lastIndex = node.getLastLogIndex();
-    return context.storage().getVotes().getTerm() == stored.getTerm()
-        ? stored.toBuilder().setLastLogTerm(stored.getTerm()).setLastLogIndex(lastIndex).build()
+    LogPosition sent = context.client().getSentPosition();
+    return sent.term() == stored.getTerm() && sent.isAtLeast(LogPosition.of(stored))
+        ? stored.toBuilder().setLastLogTerm(sent.term()).setLastLogIndex(sent.index()).build()
         : stored;
   }
 

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.google.protobuf.Message;
 import dev.freezeframe.protocol.ReplicaStatus;
@@ -11,12 +12,15 @@ import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.config.CoordinatorEndpoint;
 import dev.freezeframe.transport.rpc.Transport;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /** Sends requests to the other replicas, over one persistent connection each. Thread-safe. */
@@ -25,6 +29,8 @@ final class ReplicaRpcClient implements AutoCloseable {
   private final Transport transport;
   private final Consumer<String> disconnectListener;
   private final Map<String, Peer> peers = new HashMap<>();
+  private final AtomicReference<LogPosition> sentPosition =
+      new AtomicReference<>(LogPosition.EMPTY);
   private boolean closed;
 
   private record Peer(ReplicaConnection connection, FrameConnection dialer) {}
@@ -39,7 +45,19 @@ final class ReplicaRpcClient implements AutoCloseable {
   /** Sends a request, which fails at once while the connection is not open. */
   CompletableFuture<Message> sendRequest(
       CoordinatorEndpoint replica, Message request, long timeoutMs) {
+    if (request instanceof AppendEntriesRequest append) {
+      sentPosition.accumulateAndGet(
+          new LogPosition(append.getTerm(), append.getPrevLogIndex() + append.getEntriesCount()),
+          BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
     return getConnection(replica).sendRequest(request, timeoutMs);
+  }
+
+  /**
+   * Returns the last term in which this replica has led, and the highest index that it sent in it.
+   */
+  LogPosition getSentPosition() {
+    return requireNonNull(sentPosition.get());
   }
 
   /** Asks the others among {@code replicas} in parallel, and returns the answers by node ID. */

@@ -4,10 +4,18 @@ import static dev.freezeframe.coordinator.raft.ReplicaGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.freezeframe.coordinator.raft.ReplicaGroup.Member;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +91,64 @@ final class StartupGuardTest {
       await().during(OBSERVATION_PERIOD).until(() -> group.findLeader().isEmpty());
       assertThat(member.replica.describeStartupWait().orElseThrow()).contains("has no log");
     }
+  }
+
+  /** SOFAJRaft holds the lock while it waits for a stalled disk. */
+  @Test
+  void admitsFollowerWhileLeaderHoldsItsNodeLock() throws Exception {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member leader = group.awaitLeader();
+      Member follower = group.getOthers(leader).getFirst();
+      follower.crash();
+      Field lockField = NodeImpl.class.getDeclaredField("writeLock");
+      lockField.setAccessible(true);
+      var nodeLock = (Lock) lockField.get(getNode(leader));
+      nodeLock.lock();
+      try {
+        follower.start();
+
+        waitUntil(() -> follower.replica.describeStartupWait().isEmpty());
+      } finally {
+        nodeLock.unlock();
+      }
+    }
+  }
+
+  @Test
+  void leaderReportsSentEntriesThatItsDiskLacks() throws IOException {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member leader = group.awaitLeader();
+      Member follower = group.getOthers(leader).getFirst();
+      LogPosition stored = leader.replica.readLastPosition();
+      AppendEntriesRequest append =
+          AppendEntriesRequest.newBuilder()
+              .setGroupId(getNode(leader).getGroupId())
+              .setServerId(getNode(leader).getServerId().toString())
+              .setPeerId(getNode(follower).getServerId().toString())
+              .setTerm(stored.term())
+              .setPrevLogTerm(stored.term())
+              .setPrevLogIndex(stored.index())
+              .setCommittedIndex(stored.index())
+              .addEntries(
+                  EntryMeta.newBuilder().setTerm(stored.term()).setType(EntryType.ENTRY_TYPE_NO_OP))
+              .build();
+      leader.transport.requestFilter = (_, request) -> !request.equals(append);
+
+      var _ = getClient(leader).sendRequest(follower.endpoint, append, 1000);
+
+      assertThat(getClient(follower).queryStatuses(List.of(leader.endpoint), 30_000).values())
+          .map(LogPosition::of)
+          .containsExactly(new LogPosition(stored.term(), stored.index() + 1));
+    }
+  }
+
+  private static NodeImpl getNode(Member member) {
+    return (NodeImpl)
+        NodeManager.getInstance().get("freezeframe", PeerIds.encodeEndpoint(member.endpoint));
+  }
+
+  private static ReplicaRpcClient getClient(Member member) {
+    return ((RaftNodeOptions) getNode(member).getOptions()).getClient();
   }
 
   private static Roles loseAcknowledgedEntries(ReplicaGroup group, DiskFault fault)
