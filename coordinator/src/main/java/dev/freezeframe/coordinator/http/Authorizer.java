@@ -34,7 +34,10 @@ record Authorizer(Authenticator authenticator, ReplicaDirectory replicas) {
       // knows only the tokens of its snapshot, which may have been revoked long ago.
       Optional<User> lastKnownUser =
           switch (consistency) {
-            case RECOVERY -> authenticator.findUser(tokenHash, replicas.fetchStoredUsers());
+            case RECOVERY ->
+                replicas
+                    .fetchStoredUsers()
+                    .flatMap(users -> authenticator.findUser(tokenHash, users));
             case DELEGATED -> Optional.empty();
             default -> localUser.filter(_ -> replicas.hasAppliedLog());
           };

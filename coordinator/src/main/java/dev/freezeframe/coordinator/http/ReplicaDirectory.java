@@ -28,8 +28,11 @@ public interface ReplicaDirectory {
    */
   Optional<User> fetchConfirmedUser(String tokenHash) throws IOException, InterruptedException;
 
-  /** Returns the users by name, from the most advanced log among the replicas that answer. */
-  Map<String, User> fetchStoredUsers() throws IOException;
+  /**
+   * Returns the users by name, from the most advanced log among the replicas that answer. Returns
+   * nothing if none of them has a log, because even the initial token may then have been revoked.
+   */
+  Optional<Map<String, User>> fetchStoredUsers() throws IOException;
 
   /** Returns when this replica may have become the leader, and after {@code timeout} at most. */
   void waitForLeadership(Duration timeout) throws InterruptedException;

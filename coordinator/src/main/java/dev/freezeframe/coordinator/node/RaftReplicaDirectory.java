@@ -54,7 +54,7 @@ final class RaftReplicaDirectory implements ReplicaDirectory {
   }
 
   @Override
-  public Map<String, User> fetchStoredUsers() throws IOException {
+  public Optional<Map<String, User>> fetchStoredUsers() throws IOException {
     return storedUsers.fetchUsers();
   }
 

@@ -45,8 +45,8 @@ final class StoredUserLookup {
     transport.getRpcServer().registerMethod(READ_USERS, (_, _) -> readOwnUsers());
   }
 
-  /** Returns the users by name, from the most advanced log. */
-  Map<String, User> fetchUsers() throws IOException {
+  /** Returns the users by name, from the most advanced log, or nothing if every log is empty. */
+  Optional<Map<String, User>> fetchUsers() throws IOException {
     List<CompletableFuture<Optional<StoredUsers>>> replies =
         replica.listKnownReplicas().stream()
             .filter(peer -> !peer.id().equals(transport.getIdentity().nodeId()))
@@ -58,8 +58,8 @@ final class StoredUserLookup {
     return Stream.concat(
             Stream.of(readOwnUsers()), replies.stream().flatMap(reply -> reply.join().stream()))
         .max(Comparator.comparing(StoredUserLookup::getPosition))
-        .orElseThrow()
-        .getUsersMap();
+        .filter(users -> users.getLastLogIndex() > 0)
+        .map(StoredUsers::getUsersMap);
   }
 
   private Optional<StoredUsers> fetchPeerUsers(CoordinatorEndpoint peer) {

@@ -303,8 +303,8 @@ final class ApiCluster implements AutoCloseable {
     }
 
     @Override
-    public Map<String, User> fetchStoredUsers() {
-      return coordinator.getService().getUsers();
+    public Optional<Map<String, User>> fetchStoredUsers() {
+      return Optional.of(coordinator.getService().getUsers());
     }
 
     @Override

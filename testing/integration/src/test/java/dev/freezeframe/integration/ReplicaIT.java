@@ -171,6 +171,28 @@ class ReplicaIT {
   }
 
   @Test
+  void replicaThatReachesNoLogAcceptsNoForcedStart() throws IOException {
+    Path config = cluster.createDirectory("alice").resolve("alice.json");
+    cluster
+        .getCli()
+        .run("token", "create", "alice", "--role", "admin", "--output", config)
+        .expectSuccess();
+    cluster.getCli().run("token", "revoke", "admin", "--config", config).expectSuccess();
+    for (String replica : List.of("coordinator-1", "coordinator-2", "coordinator-3")) {
+      cluster.killNode(replica);
+    }
+    LocalFiles.deleteRecursively(cluster.getDirectory().resolve("coordinator-2/data"));
+    Path logFile = startCoordinator("coordinator-2");
+    Polling.waitUntil(
+        "the replica explains its wait", () -> Files.readString(logFile).contains("has no log"));
+
+    CommandResult result = cluster.getCli().run("replica", "force-start", "coordinator-2");
+
+    assertThat(result.expectExitCode(5).stderr()).contains("has no log");
+    assertThat(Files.readString(logFile)).doesNotContain("has overridden");
+  }
+
+  @Test
   void leaderThatNoWorkerReachesTransfersItsLeadership() throws IOException {
     String leader = cluster.findLeader().id();
     try (var silentListener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
