@@ -10,9 +10,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes the large blobs of a {@link BlobStore} durable. Thread-safe. */
 final class BlobSyncer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlobSyncer.class);
+
   private static final int MAX_CONCURRENT_SYNCS = 16;
 
   private final BlobStore store;
@@ -44,6 +50,42 @@ final class BlobSyncer {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the sync of blobs was interrupted");
+    }
+  }
+
+  /**
+   * Syncs blobs that an earlier start has pinned, and returns those that are now durable. Their
+   * files may be unsynced copies, if the directory was restored from a backup. Needs no free space.
+   */
+  Set<Digest> syncPinnedBlobs(List<Digest> digests) throws IOException {
+    Set<Digest> syncedBlobs = ConcurrentHashMap.newKeySet();
+    try {
+      ParallelTasks.runAll(
+          digests,
+          MAX_CONCURRENT_SYNCS,
+          digest -> {
+            if (store.markSynced(digest)
+                && trySync(() -> ((BlobFile) store.getBlob(digest)).syncContent())) {
+              syncedBlobs.add(digest);
+            }
+          });
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the sync of pinned blobs was interrupted");
+    }
+    return syncedBlobs.isEmpty()
+            || trySync(() -> directorySync.syncChanges(directorySync.getFailureCount()))
+        ? syncedBlobs
+        : Set.of();
+  }
+
+  private static boolean trySync(SharedSync.Operation operation) {
+    try {
+      operation.sync();
+      return true;
+    } catch (IOException e) {
+      LOGGER.atWarn().log("a pinned blob is not durable: {}", e.getMessage());
+      return false;
     }
   }
 

@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.PinRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +77,7 @@ final class PinLog implements Closeable {
   /** The {@link #rewriteCount} of the last file that was found damaged. */
   private final AtomicLong damagedRewriteCount = new AtomicLong(-1);
 
-  /** Replays every intact record. Writes no data. */
+  /** Replays every intact record, and syncs the file. Needs no free space. */
   PinLog(Path path, ReplayConsumer replay) throws IOException {
     this.path = path;
     this.file = new RandomAccessFile(path.toFile(), "rw");
@@ -90,6 +91,12 @@ final class PinLog implements Closeable {
           .addKeyValue("bytes", file.length() - sizeBytes)
           .log("dropped the torn tail of the pin log");
       file.setLength(sizeBytes);
+    }
+    try {
+      // The file may be an unsynced copy from a backup, and a rewrite may not fit on the disk.
+      file.getFD().sync();
+    } catch (SyncFailedException _) {
+      markDamaged(rewriteCount);
     }
   }
 

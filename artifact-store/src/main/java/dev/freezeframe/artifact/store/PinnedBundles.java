@@ -122,13 +122,14 @@ public final class PinnedBundles implements Closeable {
                 replayRecord(record, followsDamage);
               }
             });
+    Set<Digest> syncedBlobs = store.getSyncer().syncPinnedBlobs(listLargeBlobs());
     for (PinnedBlob blob : pinnedBlobs.values()) {
       Long logOffset = logOffsets.get(blob.digest);
       if (logOffset != null) {
         store.getSmallBlobMover().addLoggedBlob(blob.digest, logOffset);
         blob.logOffset = OptionalLong.of(logOffset);
       } else {
-        blob.discarded = !store.markSynced(blob.digest);
+        blob.discarded = !syncedBlobs.contains(blob.digest);
       }
     }
     tryCompactLog();

@@ -31,15 +31,18 @@ record StoreLayout(Path root) {
   static StoreLayout open(Path root) throws IOException {
     StoreLayout layout = new StoreLayout(root);
     Path versionFile = root.resolve("VERSION");
-    String version = Files.exists(versionFile) ? Files.readString(versionFile).strip() : "";
+    // Unlike strip, trim removes the NUL bytes that a power loss leaves in an unsynced file.
+    String version = Files.exists(versionFile) ? Files.readString(versionFile).trim() : "";
     if (version.isEmpty() || version.equals(PREVIOUS_FORMAT_VERSION)) {
       Files.createDirectories(root);
-      LocalFiles.syncFile(Files.writeString(versionFile, FORMAT_VERSION + "\n"));
+      Files.writeString(versionFile, FORMAT_VERSION + "\n");
     } else if (!version.equals(FORMAT_VERSION)) {
       throw new IOException(
           "blob store %s has format version %s, but this build reads versions %s and %s"
               .formatted(root, version, PREVIOUS_FORMAT_VERSION, FORMAT_VERSION));
     }
+    // An existing file may be an unsynced copy from a backup.
+    LocalFiles.syncFile(versionFile);
     Files.createDirectories(layout.getBlobDirectory());
     layout.clearTemporaryDirectory();
     // The store and the data directory around it may both be new.

@@ -10,6 +10,7 @@ import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every receipt is for data that the disk really holds, and a store opens on a full disk. */
 class BlobStoreDiskFaultIT {
@@ -133,6 +135,38 @@ class BlobStoreDiskFaultIT {
 
     reopenWithoutCache();
     assertThat(store.verifyBlob(digest)).isTrue();
+  }
+
+  /** Without free space, the start cannot replace the log with a synced one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pinsOfARestoredStoreSurviveAPowerLoss(boolean isDiskFull) throws IOException {
+    List<Digest> live = new ArrayList<>(pinSmallBlobs("small", 100));
+    live.add(pinContent("large", createContent(LARGE_BYTES)));
+    if (isDiskFull) {
+      leaveFreeSpace(1 << 20);
+    }
+    restoreStoreFromCopy();
+    openStore();
+    assertThat(pins.getInventory().getPinsList()).hasSize(2).noneMatch(PinStatus::getDamaged);
+
+    pins.close();
+    disk.simulatePowerLoss();
+    openStore();
+
+    assertThat(pins.getInventory().getPinsList()).hasSize(2).noneMatch(PinStatus::getDamaged);
+    assertReadable(live);
+  }
+
+  /** Replaces the files of the store with unsynced copies. */
+  private void restoreStoreFromCopy() throws IOException {
+    pins.close();
+    Path backup = directory.resolve("backup");
+    CommandRunner.forProgram("cp", "-r").run(getStoreDirectory(), backup).expectSuccess();
+    LocalFiles.deleteRecursively(backup.resolve("tmp"));
+    LocalFiles.deleteRecursively(getStoreDirectory());
+    disk.dropCachedPages();
+    CommandRunner.forProgram("cp", "-r").run(backup, getStoreDirectory()).expectSuccess();
   }
 
   @Test

@@ -155,6 +155,20 @@ class WorkerIdentityIT {
     assertThat(run.readArtifact("file")).isEqualTo("1\n");
   }
 
+  /** A power loss leaves an unsynced copy of the file empty, or filled with NUL bytes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 37})
+  void workerStartsWithAnEmptyClusterIdFile(int nulByteCount) throws IOException {
+    cluster.terminateNode("worker-1");
+    Path idFile = cluster.getDirectory().resolve("worker-1/data/cluster-id");
+    String clusterId = Files.readString(idFile);
+    Files.write(idFile, new byte[nulByteCount]);
+
+    cluster.start();
+
+    assertThat(idFile).hasContent(clusterId);
+  }
+
   /** A process that nobody has reaped has no command. */
   private static boolean hasExited(ProcessHandle process) {
     return process.info().command().isEmpty();

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.node;
 
 import dev.freezeframe.files.ConfigFiles;
+import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.transport.config.NodeDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ public final class DataOwner {
   /** Refuses to join {@code clusterId} with data that is not known to belong to that cluster. */
   public static void checkJoin(NodeDirectory directory, String clusterId) throws IOException {
     Path file = getIdFile(directory);
-    if (Files.exists(file)) {
+    if (hasId(directory)) {
       checkId(directory, clusterId);
     } else if (directory.getDataDirectory().resolve("blobs/pins.log").toFile().length() > 0) {
       throw new IOException(
@@ -32,16 +33,27 @@ public final class DataOwner {
 
   /** Data without an ID belongs to the cluster that the worker is configured for. */
   static void claimDirectory(NodeDirectory directory, String clusterId) throws IOException {
-    if (Files.exists(getIdFile(directory))) {
+    boolean isClaimed = hasId(directory);
+    if (isClaimed) {
       checkId(directory, clusterId);
-      return;
     }
     try {
-      ConfigFiles.writePublicFile(getIdFile(directory), clusterId + "\n");
+      if (isClaimed) {
+        // The file may be an unsynced copy from a backup.
+        LocalFiles.syncFile(getIdFile(directory));
+      } else {
+        ConfigFiles.writePublicFile(getIdFile(directory), clusterId + "\n");
+      }
     } catch (IOException e) {
       // A worker must start on a full disk. Without the file, checkJoin refuses every cluster.
       LOGGER.warn("cannot write {}", getIdFile(directory), e);
     }
+  }
+
+  /** A power loss can leave an unsynced copy of the file empty, or filled with NUL bytes. */
+  private static boolean hasId(NodeDirectory directory) throws IOException {
+    return Files.exists(getIdFile(directory))
+        && !Files.readString(getIdFile(directory)).trim().isEmpty();
   }
 
   private static void checkId(NodeDirectory directory, String clusterId) throws IOException {
