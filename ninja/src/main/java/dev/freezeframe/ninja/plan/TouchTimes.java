@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Tells whether the time of a source would make {@code ninja} run an edge. Not thread-safe. */
@@ -42,6 +43,17 @@ public final class TouchTimes {
 
   /** Returns the sources of {@code edges}, and of ancestors that pass on every new time to them. */
   public Set<String> listSources(Collection<BuildEdge> edges) {
+    return listSources(edges, producer -> !producer.hasRestat());
+  }
+
+  /** Returns the time of the newest file that may make {@code ninja} run {@code edge}. */
+  public long readNewestSourceTime(BuildEdge edge, List<String> depfileInputs) throws IOException {
+    return Math.max(
+        readNewestTime(listSources(List.of(edge), _ -> true)),
+        readNewestTime(depfileInputs.stream().filter(input -> !graph.isGenerated(input)).toList()));
+  }
+
+  private Set<String> listSources(Collection<BuildEdge> edges, Predicate<BuildEdge> isFollowed) {
     Set<String> sources = new LinkedHashSet<>();
     Set<Integer> visitedIndexes = new HashSet<>();
     Deque<BuildEdge> pending = new ArrayDeque<>(edges);
@@ -50,7 +62,7 @@ public final class TouchTimes {
         Optional<BuildEdge> producer = graph.findProducer(input);
         if (producer.isEmpty()) {
           sources.add(input);
-        } else if (!producer.get().hasRestat() && visitedIndexes.add(producer.get().index())) {
+        } else if (isFollowed.test(producer.get()) && visitedIndexes.add(producer.get().index())) {
           pending.add(producer.get());
           sources.addAll(listHeaders(producer.get()));
         }

@@ -111,6 +111,22 @@ record DeclaredChanges(
     if (hasOtherCommand(edge, staged, record)) {
       return true;
     }
+    return hasChangedInput(edge, staged, remadePaths, outputTimeNanos);
+  }
+
+  /**
+   * Returns whether a declared input of the task has changed after {@code timeNanos}, and to
+   * another content than its record has.
+   */
+  boolean hasChangedInput(StagedResult staged, long timeNanos) throws IOException {
+    BuildEdge edge = graph.findProducer(staged.result().getTaskName()).orElseThrow();
+    return hasChangedInput(dyndepFiles.completeEdge(edge), staged, Set.of(), timeNanos);
+  }
+
+  private boolean hasChangedInput(
+      BuildEdge edge, StagedResult staged, Set<String> remadePaths, long outputTimeNanos)
+      throws IOException {
+    EdgeRecord record = history.findRecord(edge.getName()).orElse(EdgeRecord.getDefaultInstance());
     List<Observation> observations =
         record.hasObservations() ? history.listObservations(record) : List.of();
     Set<Observation> recorded = new HashSet<>(observations);

@@ -12,6 +12,7 @@ import dev.freezeframe.action.PathResolver;
 import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.action.TreeView;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.manifest.BuildEdge;
@@ -331,6 +332,7 @@ public final class ResultRecorder {
           .setRecipeHash(result.getEdge().getRecipeHash())
           .setCommandHash(RecipeHashes.computeCommandHash(edge))
           .setElapsedMs(result.getElapsedMs())
+          .setRecordedTimeNs(FileMetadata.getCurrentTimeNanos())
           .clearGeneratedInputs()
           .addAllGeneratedInputs(
               staged.depfileInputs().stream()

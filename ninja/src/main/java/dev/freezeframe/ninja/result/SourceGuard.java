@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -71,6 +72,7 @@ public final class SourceGuard {
   private record WriterPaths(Set<String> created, Set<String> patched, Set<String> observed) {}
 
   private final BuildGraph graph;
+  private final DyndepFiles dyndepFiles;
   private final BuildHistory history;
   private final FileView submitted;
   private final List<StagedResult> results;
@@ -93,6 +95,7 @@ public final class SourceGuard {
       List<StagedResult> results)
       throws IOException {
     this.graph = graph;
+    this.dyndepFiles = dyndepFiles;
     this.history = history;
     this.submitted = submitted;
     this.results = results;
@@ -187,7 +190,11 @@ public final class SourceGuard {
     return Optional.empty();
   }
 
-  /** As with {@code ninja}, an edit stays until a declared input or the command changes. */
+  /**
+   * Replaces a changed output if {@code ninja} would, and uses it if {@code ninja} would and the
+   * run has nothing new. Otherwise it may be either an edit or outdated, and the user has to
+   * decide.
+   */
   private Optional<Objection> findObjectionToDeclaredOutput(
       FileEntry original, FileEntry change, FileEntry published) throws IOException {
     List<Write> writes = declaredWritesByPath.getOrDefault(change.getPath(), List.of());
@@ -195,23 +202,40 @@ public final class SourceGuard {
         || hasSameContent(original, change)
         || hasSameContent(original, published)
         || isCompiledFile(original)
-        || !isNewerThanLastExecution(original, published)
         || wouldNinjaRunAny(writes)) {
       return Optional.empty();
     }
-    return Optional.of(areObserved(writes) ? Objection.REVERTED_EDIT : Objection.DISCARDED_EDIT);
+    StagedResult staged = writes.getFirst().staged();
+    BuildEdge edge = graph.findProducer(staged.result().getTaskName()).orElseThrow();
+    EdgeRecord record = history.findRecord(edge.getName()).orElse(EdgeRecord.getDefaultInstance());
+    Long ninjaTimeNanos = getNinjaEndTimes().get(graph.unifyPath(original.getPath()));
+    boolean isReplaceable =
+        ninjaTimeNanos != null
+            ? original.getModifiedTimeNs() <= ninjaTimeNanos + MAX_WRITE_DELAY_NANOS
+                || declaredChanges.hasChangedInput(staged, ninjaTimeNanos)
+            : record.getRecipeHash().isEmpty()
+                || (record.hasObservations()
+                    && declaredChanges.hasChangedInput(staged, Long.MIN_VALUE));
+    if (isReplaceable) {
+      return Optional.empty();
+    }
+    boolean hasNothingNew =
+        ninjaTimeNanos != null
+            || (record.getExecutionReason().isEmpty() && hasSameContent(change, published));
+    boolean isUntouched =
+        touchTimes.readNewestSourceTime(dyndepFiles.completeEdge(edge), staged.depfileInputs())
+            <= Objects.requireNonNullElse(ninjaTimeNanos, record.getRecordedTimeNs());
+    return Optional.of(
+        hasNothingNew && isUntouched && areObserved(writes)
+            ? Objection.REVERTED_EDIT
+            : Objection.DISCARDED_EDIT);
   }
 
-  /** Returns false for an output that neither tool has built, which {@code ninja} replaces too. */
-  private boolean isNewerThanLastExecution(FileEntry original, FileEntry published)
-      throws IOException {
+  private Map<String, Long> getNinjaEndTimes() throws IOException {
     if (ninjaEndTimesNanos == null) {
       ninjaEndTimesNanos = new NinjaLog(graph).readEndTimes();
     }
-    Long endTimeNanos = ninjaEndTimesNanos.get(graph.unifyPath(original.getPath()));
-    return endTimeNanos == null
-        ? !published.getDeleted()
-        : original.getModifiedTimeNs() > endTimeNanos + MAX_WRITE_DELAY_NANOS;
+    return ninjaEndTimesNanos;
   }
 
   private static boolean areObserved(List<Write> writes) {

@@ -346,6 +346,58 @@ class NinjaSourceEditsIT {
   }
 
   @Test
+  void changedInputReplacesADeclaredOutputThatWasWrittenAfterwards() throws IOException {
+    project.writeFile("default", "1");
+    project.writeManifest("build ../config: sh ../default\n  c = cp ../default ../config\n");
+    project.buildTargets();
+    project.writeFile("default", "2");
+    Path config = project.writeFile("config", "of another build directory");
+
+    project.buildTargets();
+
+    assertThat(config).hasContent("2");
+  }
+
+  @Test
+  void declaredOutputThatMayBeOfAnotherBranchIsNeverUsed() throws IOException {
+    Path config = writeOutputOfAnotherBranch();
+
+    expectConflict(config);
+    expectConflict(config);
+
+    assertThat(config).hasContent("feature");
+    Files.delete(config);
+    project.buildTargets();
+    assertThat(config).hasContent("main");
+  }
+
+  @Test
+  @KnownIssue("branch-switch-keeps-other-declared-output")
+  void declaredOutputOfAnotherBranchIsGeneratedAgain() throws IOException {
+    Path config = writeOutputOfAnotherBranch();
+
+    project.buildTargets();
+
+    assertThat(config).hasContent("main");
+  }
+
+  private Path writeOutputOfAnotherBranch() throws IOException {
+    project.writeFile("default", "main");
+    project.writeManifest(
+        """
+        build intermediate: sh ../default
+          c = cp ../default intermediate
+          restat = 1
+        build ../config: sh intermediate
+          c = cp intermediate ../config
+        """);
+    project.buildTargets();
+    Path config = project.writeFile("config", "feature");
+    project.runScript("until [ default -nt config ]; do touch default; done");
+    return config;
+  }
+
+  @Test
   void formattedEditIsStillAnEdit() throws IOException {
     project.writeFile("style", "1");
     project.writeManifest(
