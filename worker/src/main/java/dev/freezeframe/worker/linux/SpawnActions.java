@@ -34,6 +34,8 @@ public final class SpawnActions {
   private static final int SECCOMP_SET_MODE_FILTER = 1;
   private static final int SECCOMP_FILTER_FLAG_SPEC_ALLOW = 4;
   private static final int SECCOMP_FILTER_FLAG_NEW_LISTENER = 8;
+  private static final int SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV = 32;
+  private static final boolean SUPPORTS_KILLABLE_WAIT = KernelVersion.isAtLeast("5.19");
 
   /** The flags {@code nosuid}, {@code nodev} and {@code noexec}. */
   public static final int MOUNT_DATA_ONLY = 0x2 | 0x4 | 0x8;
@@ -250,6 +252,10 @@ public final class SpawnActions {
   public void tryInstallFilter(SeccompFilter filter, int socketNumber, int freeDescriptorNumber) {
     // Before Linux 5.16, a filter would otherwise turn on slow mitigations of speculation.
     int flags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    if (SUPPORTS_KILLABLE_WAIT) {
+      // A signal could otherwise fail a call whose answer the kernel has accepted.
+      flags |= SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+    }
     long message = DescriptorSockets.createMessage(chain.getArena(), List.of(freeDescriptorNumber));
     chain.addUncheckedCall(
         SystemCall.FUNCTION,

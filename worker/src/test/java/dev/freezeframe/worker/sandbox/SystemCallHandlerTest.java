@@ -63,21 +63,53 @@ class SystemCallHandlerTest {
 
   @ParameterizedTest
   @EnumSource(names = {"NAMESPACES_SIGNAL", "NAMESPACES_CGROUP"})
-  void stopsAThreadThatWaitsForTheHandlerAndRestartsItsCall(LauncherKind kind) throws Exception {
+  void stopsAThreadThatWaitsForTheHandlerOnceItsCallHasBeenAnswered(LauncherKind kind)
+      throws Exception {
     try (var fixture = new LauncherFixture(directory, kind)) {
       var handler = new GatedHandler(1);
-      TestTask task = launchTask(fixture, "mkfifo fifo", handler);
+      TestTask task = launchTask(fixture, "mkfifo fifo; touch after", handler);
+      waitUntil(handler.receivedCalls()::tryAcquire);
+      var listener = new RecordingListener();
+
+      task.sandbox().requestStop(listener);
+      // A stop that does not wait for the handler would be confirmed in this time.
+      Thread.sleep(500);
+      handler.permits().release();
+
+      waitUntil(() -> listener.takeEvent().equals("stopped"));
+      assertThat(task.directory().resolve("fifo")).exists();
+      assertThat(task.directory().resolve("after")).doesNotExist();
+      task.sandbox().thaw();
+      assertThat(task.waitForOutput()).isEmpty();
+      assertThat(handler.receivedCalls().availablePermits()).isZero();
+    }
+  }
+
+  /** Otherwise the kernel can fail a call although it has accepted the handler's answer. */
+  @Test
+  void signalFailsNoCallThatTheHandlerHasReceived() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      var handler = new GatedHandler(1);
+      String command =
+          """
+          python3 -c 'import ctypes, os, signal, threading, time
+          signal.signal(signal.SIGUSR1, lambda *_: None)
+          def send_signal():
+              while not os.path.exists("received"): time.sleep(0.01)
+              signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+              time.sleep(0.5)
+              open("sent", "w")
+          threading.Thread(target=send_signal).start()
+          print(ctypes.CDLL(None).mkfifo(b"fifo", 0o600))'
+          """;
+      TestTask task = launchTask(fixture, command, handler);
       waitUntil(handler.receivedCalls()::tryAcquire);
 
-      task.stopSandbox();
-      handler.permits().release(2);
-      waitUntil(() -> handler.permits().availablePermits() == 1);
-      assertThat(task.directory().resolve("fifo")).doesNotExist();
-      task.sandbox().thaw();
+      Files.createFile(task.directory().resolve("received"));
+      waitUntil(() -> Files.exists(task.directory().resolve("sent")));
+      handler.permits().release();
 
-      assertThat(task.waitForOutput()).isEmpty();
-      assertThat(task.directory().resolve("fifo")).exists();
-      assertThat(handler.receivedCalls().availablePermits()).isOne();
+      assertThat(task.waitForOutput()).isEqualTo("0\n");
     }
   }
 
