@@ -28,7 +28,8 @@ It adds about 10 ms to a small compile, which is a third of its time.
 ## What failed
 
 - The interruptible wait lets a signal fail a `stat` with `EINTR`. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` is no remedy, since it
-  applies only after the handler has received the call.
+  applies only after the handler has received the call. It is used all the same, for [a race that leaves no gap](bugs/answered-call-fails-with-eintr.md),
+  so a stop does wait for the handler of one call.
 - Detection by gaps in the notification IDs had a unit test and a manual page, but no caller, so such an attempt kept its result.
   `ActionCacheIT` now runs a program with a 200 µs timer through a cluster.
 - A gap shows only at the next call. `exit_group` is now reported so that there is one.

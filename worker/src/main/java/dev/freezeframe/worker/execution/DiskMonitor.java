@@ -230,6 +230,12 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   @Override
   public void reclaimSpace() {
     spaceReclaimer.run();
+    try {
+      // The need is unknown, since a file system may refuse a fallocate without taking space.
+      space.evictBlobs(directory.toFile().getTotalSpace());
+    } catch (IOException e) {
+      LOGGER.atWarn().setCause(e).log("cannot evict cached blobs");
+    }
   }
 
   @Override

@@ -72,11 +72,11 @@ class SystemCallHandlerTest {
       var listener = new RecordingListener();
 
       task.sandbox().requestStop(listener);
-      // A stop that does not wait for the handler would be confirmed in this time.
-      Thread.sleep(500);
+      waitUntil(() -> listener.delayReasons.contains(StopListener.DelayReason.UNINTERRUPTIBLE_IO));
+      assertThat(listener.events).isEmpty();
       handler.permits().release();
 
-      waitUntil(() -> listener.takeEvent().equals("stopped"));
+      assertThat(listener.takeEvent()).isEqualTo("stopped");
       assertThat(task.directory().resolve("fifo")).exists();
       assertThat(task.directory().resolve("after")).doesNotExist();
       task.sandbox().thaw();
