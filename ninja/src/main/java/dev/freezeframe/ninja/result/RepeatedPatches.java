@@ -124,7 +124,9 @@ public final class RepeatedPatches {
     for (StagedResult staged : results) {
       for (int index = 0; index < staged.result().getOutputsCount(); index++) {
         FileEntry output = staged.result().getOutputs(index);
-        if (output.hasFile() && !output.getPath().equals(staged.result().getEdge().getDepfile())) {
+        if (output.hasFile()
+            && !output.getPath().equals(staged.result().getEdge().getDepfile())
+            && !isOwnDeclaredOutput(staged, output)) {
           writesByPath
               .computeIfAbsent(
                   graph.getBuildDirectory().resolve(output.getPath()).normalize().toString(),
@@ -134,6 +136,14 @@ public final class RepeatedPatches {
       }
     }
     return writesByPath;
+  }
+
+  /** A generator reads its output in order to write it only if it differs. */
+  private boolean isOwnDeclaredOutput(StagedResult staged, FileEntry output) {
+    return graph
+        .findProducer(graph.unifyPath(output.getPath()))
+        .filter(producer -> producer.getName().equals(staged.result().getTaskName()))
+        .isPresent();
   }
 
   /** {@code writes} are in the order of their execution. */

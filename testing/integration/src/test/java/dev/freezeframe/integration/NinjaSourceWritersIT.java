@@ -137,6 +137,22 @@ class NinjaSourceWritersIT {
     assertThat(project.buildTargets()).isEmpty();
   }
 
+  @Test
+  void declaredOutputMayGainARowThatEqualsThePreviousOne() throws IOException {
+    project.writeFile("rows", "row\nend\n");
+    project.writeManifest(
+        """
+        build table: sh
+          c = tr a-z A-Z < ../rows | cmp -s - table || tr a-z A-Z < ../rows > table
+        """);
+    project.buildTargets();
+    project.writeFile("rows", "row\nrow\nend\n");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("table")).hasContent("ROW\nROW\nEND");
+  }
+
   private void buildAndEditGenerator() throws IOException {
     project.writeFile("version", "old");
     project.writeManifest(
