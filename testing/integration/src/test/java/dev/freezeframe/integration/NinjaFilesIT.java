@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -172,6 +173,44 @@ class NinjaFilesIT {
 
       assertThat(result.exitCode()).isNotZero();
       assertThat(result.stdout()).contains("leave that directory first");
+    }
+  }
+
+  @Test
+  @KnownIssue("harmless-rename-fails-edge")
+  void ordinaryUserCanRenameAWorkingDirectoryThatIsNotUsedAgain() throws IOException {
+    try (TestCluster unprivileged = startUnprivilegedCluster()) {
+      NinjaProject other = new NinjaProject(unprivileged);
+      other.writeManifest(
+          """
+          build staged: sh
+            c = mkdir old && touch old/file staged
+          build listing: sh staged
+            c = (cd old && mv ../old ../new) && ls new > listing
+          """);
+      other.runScript("chmod -R a+rwX .");
+
+      other.runNinja().expectSuccess();
+
+      assertThat(other.resolveOutput("listing")).hasContent("file");
+    }
+  }
+
+  @Test
+  @KnownIssue("unlistable-home-fails-every-edge")
+  void ordinaryUserCanBuildBelowAnUnlistableDirectory() throws IOException {
+    try (TestCluster unprivileged = startUnprivilegedCluster()) {
+      var other =
+          new NinjaProject(unprivileged, unprivileged.createDirectory("home").resolve("project"));
+      other.writeManifest("build stamp: sh\n  c = touch stamp\n");
+      other.runScript("chmod -R a+rwX .");
+      TestRun run = other.submitPaused();
+      // The workers then lack the project.
+      other.runScript("cd .. && rm -r project && chown root . && chmod 711 .");
+
+      run.resumeThroughApi();
+
+      run.waitUntilSucceeded();
     }
   }
 
