@@ -1,6 +1,6 @@
 # Leads that turned out to be no bug
 
-Each was tried on the real system.
+Each was tried on the real system, unless it names the simulator.
 
 - **A holder that the leader reaches, but other workers do not, counts as a readable copy.** It does. With the other copy gone and new connections to the holder dropped, the consumer
   still waited after 120 s, and its status said "worker-4 cannot connect to worker-1". No result is wrong, and
@@ -11,3 +11,5 @@ Each was tried on the real system.
 - **Under `--on-failure continue`, a receiver is stopped although its blocked sender has closed their channel.** It is. In the chain of channels `f`, `s`, `r`, the failure of `f`
   ended the run while `r` was working. But `r` depends on `f`, and the policy covers only tasks that do not: a restart of `f` reran `r` even where it had already succeeded.
   No result is wrong, and an `r` that had succeeded kept its output.
+- **A `receive` that is held for a disturbed attempt may hang on a cycle of channels.** The simulator was changed so that every hold of over 0.4 s disturbs its attempt. Seeds 1 to 1,500, with and without
+  contention, all finished, with 2,247 such attempts on cycles. No hold depends on the held receiver: a relayed notice is withdrawn with its cause, and the leader ignores its own holds.

@@ -10,7 +10,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 ## Could hang or refuse
 
-- A `receive` that is held for a disturbed attempt may hang on a cycle of channels.
 - A Ctrl-C within 5 ms of a session's first `continue` once did not pause the run.
 - Memory has no complete budget for inbound channels on a worker.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.

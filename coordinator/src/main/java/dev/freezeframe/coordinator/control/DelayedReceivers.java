@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -39,6 +40,9 @@ import java.util.stream.IntStream;
  *       debugger;
  *   <li>executes as an early receiver.
  * </ul>
+ *
+ * <p>On a cycle, a wait for a pool or a superseded attempt counts only while a worker is silent. A
+ * hold can rerun its receiver, and with it the cycle, which would otherwise repeat that wait.
  */
 final class DelayedReceivers implements StateListener {
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
@@ -119,7 +123,9 @@ final class DelayedReceivers implements StateListener {
           BitSet changed = tracked.receivers;
           BitSet early =
               tracked.earlyReceivers.findReceivers(logTimeMs.getAsLong(), view.isDeferred());
-          tracked.receivers = findReceiversOfDelayedTasks(run, view, early, hasSilentWorker);
+          tracked.receivers =
+              findReceiversOfDelayedTasks(
+                  run, view, early, tracked.earlyReceivers::isOnCycle, hasSilentWorker);
           tracked.receivers.or(early);
           changed.xor(tracked.receivers);
           changed.stream().forEach(task -> onChanged.accept(run, task));
@@ -128,7 +134,11 @@ final class DelayedReceivers implements StateListener {
   }
 
   private BitSet findReceiversOfDelayedTasks(
-      Run run, SchedulingView view, BitSet earlyReceivers, boolean hasSilentWorker) {
+      Run run,
+      SchedulingView view,
+      BitSet earlyReceivers,
+      IntPredicate isOnCycle,
+      boolean hasSilentWorker) {
     IntStream roots =
         IntStream.range(0, run.getGraph().getTaskCount())
             .mapMulti(
@@ -145,8 +155,8 @@ final class DelayedReceivers implements StateListener {
                           .filter(next -> run.getTask(next).getPhase() == TaskState.Phase.PENDING)
                           .forEach(sink);
                     }
-                  } else if ((state.getPhase() == TaskState.Phase.PENDING && state.hasUnreaped())
-                      || lacksWorker(run, task, view, hasSilentWorker)) {
+                  } else if (awaitsReaping(run, task, isOnCycle)
+                      || lacksWorker(run, task, view, isOnCycle, hasSilentWorker)) {
                     sink.accept(task);
                   }
                 });
@@ -156,6 +166,13 @@ final class DelayedReceivers implements StateListener {
     delayed.stream()
         .forEach(task -> run.getGraph().getTask(task).getReceiversList().forEach(receivers::set));
     return receivers;
+  }
+
+  private boolean awaitsReaping(Run run, int task, IntPredicate isOnCycle) {
+    TaskState state = run.getTask(task);
+    return state.getPhase() == TaskState.Phase.PENDING
+        && state.hasUnreaped()
+        && (leases.isSilent(WorkerId.of(state.getUnreaped().getWorker())) || !isOnCycle.test(task));
   }
 
   /** The leader does not know with which worker a task exchanges blobs. */
@@ -175,7 +192,7 @@ final class DelayedReceivers implements StateListener {
    * free worker is ordinary on a busy cluster.
    */
   private static boolean lacksWorker(
-      Run run, int task, SchedulingView view, boolean hasSilentWorker) {
+      Run run, int task, SchedulingView view, IntPredicate isOnCycle, boolean hasSilentWorker) {
     if (!run.isReady(task) || view.isDeferred().test(task)) {
       return false;
     }
@@ -184,7 +201,7 @@ final class DelayedReceivers implements StateListener {
     return wasLost(state)
         || switch (view.blockingReasons().get(requirements)) {
           case MATCHING_WORKER -> true;
-          case POOL -> hasSilentWorker || state.getEarlierCount() > 0;
+          case POOL -> hasSilentWorker || (state.getEarlierCount() > 0 && !isOnCycle.test(task));
           case FREE_CAPACITY -> hasSilentWorker && requirements.getLabelsCount() > 0;
           case CYCLE_MEMORY, JOB_LIMIT -> false;
           case null -> false;

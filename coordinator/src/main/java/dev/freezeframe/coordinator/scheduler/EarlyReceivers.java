@@ -77,6 +77,11 @@ public final class EarlyReceivers {
     return early;
   }
 
+  /** Returns whether {@code task} may wait for a task that in turn waits for it. */
+  public boolean isOnCycle(int task) {
+    return waitGraph.isOnCycle(task);
+  }
+
   private List<Rerun> listReruns(long nowMs, long[] offsetsMs, IntPredicate isDeferred) {
     return listTasks()
         .filter(task -> run.getTask(task).getEarlierCount() > 0)

@@ -562,6 +562,24 @@ final class UpstreamRerunTest {
     assertReceiverGetsTheMessage(2);
   }
 
+  /** The hold would disturb a receiver that reads a clock, whose rerun would repeat the hold. */
+  @Test
+  void rerunThatWaitsForItsPoolDoesNotHoldAReceiverOnItsCycle() {
+    scenario.poolDepths.put("pool", 1);
+    scenario.addTask(CONNECT, sendTo(1), DRAIN).addReceivers(1);
+    scenario.addTask(CONNECT, receiveWithin(10));
+    scenario.addTask(computeFor(4)).addDependencies(1).getRequirementsBuilder().setPool("pool");
+    scenario.addTask(computeFor(4)).addDependencies(1).getRequirementsBuilder().setPool("pool");
+    scenario.addTask(CONNECT, sendTo(0)).addDependencies(2).addDependencies(3).addReceivers(0);
+    scenario.startRun();
+    scenario.finishRun();
+
+    scenario.executeCommand(Commands.createRestart(0));
+    scenario.simulation.runFor(Duration.ofSeconds(6));
+
+    assertThat(scenario.getAttempt(0).endpoint.getFrozenSenderNanos()).isZero();
+  }
+
   private void restartFirstTaskAfter(int seconds) {
     scenario.startRun();
     scenario.simulation.runFor(Duration.ofSeconds(seconds));
