@@ -7,4 +7,4 @@
   [Backdating all outputs failed](backdated-header-keeps-stale-nested-object.md) because of what had been made from their earlier versions, and a new file has none.
 - **Test:** `NinjaNestedBuildsIT#nextBuildUndoesAnEditThroughExecIfTheSourceIsExtractedAgain`.
 - **Cost:** A new field in the build directory's state.
-- **Limit:** An existing object that a restart's override has replaced is still kept if the next build also extracts its source again with an old time.
+- **Remainder:** [overridden-object-survives-new-extraction](overridden-object-survives-new-extraction.md).

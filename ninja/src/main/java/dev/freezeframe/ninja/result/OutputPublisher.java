@@ -64,8 +64,8 @@ public final class OutputPublisher {
   private boolean trustsFileDigests;
 
   /**
-   * The attempts that have written a file and that {@code exec} or a restart has changed, and the
-   * writers of {@link #execDependentPaths}.
+   * The possible nested builds that {@code exec} or a restart has changed, and the writers of
+   * {@link #execDependentPaths}.
    */
   private final List<StagedResult> irregularBuilds = new ArrayList<>();
 
@@ -226,14 +226,16 @@ public final class OutputPublisher {
    */
   public Predicate<String> selectIrregularReads(BuildHistory history) {
     Set<String> readPaths = new HashSet<>(execDependentPaths);
+    boolean hasUnknownReads = false;
     BitSet ancestors = new BitSet();
     for (StagedResult staged : irregularBuilds) {
       staged.knownReads().forEach(read -> readPaths.add(read.getPath()));
-      if (staged.observations().isEmpty()) {
+      if (staged.observations().isEmpty() && mayBeNestedBuild(staged.result())) {
+        hasUnknownReads = true;
         ancestors.or(findAncestors(staged.result()));
       }
     }
-    if (irregularBuilds.stream().allMatch(staged -> staged.observations().isPresent())) {
+    if (!hasUnknownReads) {
       return readPaths::contains;
     }
     AncestorOutputs ancestorOutputs =
@@ -266,7 +268,15 @@ public final class OutputPublisher {
       staged.result().getOutputsList().forEach(output -> writtenPaths.add(resolvePath(output)));
     }
     writtenPaths.removeAll(execDependentPaths);
-    digests.advanceTimes(isRead.and(path -> !writtenPaths.contains(path)));
+    // An edit must stay newer than the source from which its file was generated.
+    Set<String> editedSources = new HashSet<>();
+    for (String path : published.listEarlierPaths()) {
+      if (!Path.of(path).startsWith(buildDirectory) && isEdited(path)) {
+        editedSources.add(path);
+      }
+    }
+    digests.advanceTimes(
+        isRead.or(editedSources::contains).and(path -> !writtenPaths.contains(path)));
     // An ancestor can write its files again with old times, which ends their advance. Only a new
     // file may become older, because no earlier output has been made from another version of it.
     Set<String> newPaths = new HashSet<>();
@@ -283,15 +293,34 @@ public final class OutputPublisher {
   }
 
   /**
-   * Makes the nested builds that have read {@code readPaths} in earlier runs write their outputs
-   * again. Call it after {@link #markIrregularFiles}.
+   * Makes a nested build write its earlier {@code outputPaths} again, unless one among the sources
+   * has been edited, which any of its rules might overwrite.
    */
-  public void markOutdatedReads(Set<String> readPaths) {
-    if (!readPaths.isEmpty()) {
-      digests.advanceTimes(readPaths::contains);
-      // An incremental build has also read the outputs of its earlier executions.
-      digests.advanceTimes(path -> readPaths.contains(path) && !isPublished(path));
+  public void markOutdatedOutputs(List<String> outputPaths) throws IOException {
+    Set<String> uneditedPaths = new HashSet<>();
+    for (String path : outputPaths) {
+      if (!isEdited(path)) {
+        uneditedPaths.add(path);
+      } else if (!Path.of(path).startsWith(buildDirectory)) {
+        return;
+      }
     }
+    // The time of a declared output can decide whether its edge may overwrite an edit.
+    boolean hasSourceOutputs =
+        outputPaths.stream().anyMatch(path -> !Path.of(path).startsWith(buildDirectory));
+    digests.backdateTimes(
+        path -> uneditedPaths.contains(path) && !(hasSourceOutputs && isDeclared(path)));
+  }
+
+  /** Returns whether the submitted file is not the one that an earlier run has published. */
+  private boolean isEdited(String path) throws IOException {
+    for (FileEntry earlier : published.listEarlierVersions(path)) {
+      FileEntry original = submitted.getVersion(path);
+      if (original.hasFile() && !original.getFile().equals(earlier.getFile())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isPublished(String path) {
@@ -404,8 +433,7 @@ public final class OutputPublisher {
               || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
       execDependentTasks.set(result.getTask(), dependsOnExec);
       boolean isIrregular =
-          (result.getTouchedByExec() || result.getOverridden())
-              && result.getOutputsList().stream().anyMatch(FileEntry::hasFile);
+          (result.getTouchedByExec() || result.getOverridden()) && mayBeNestedBuild(result);
       BitSet ancestors = result.getFailed() ? findAncestors(result) : new BitSet();
       for (int index = 0; index < result.getOutputsCount(); index++) {
         FileEntry output = result.getOutputs(index);
@@ -445,6 +473,16 @@ public final class OutputPublisher {
       }
     }
     return changes;
+  }
+
+  /** A compile is none: it has a depfile, and writes at most one other file. */
+  private static boolean mayBeNestedBuild(EdgeResult result) {
+    String depfile = result.getEdge().getDepfile();
+    long fileCount =
+        result.getOutputsList().stream()
+            .filter(output -> output.hasFile() && !output.getPath().equals(depfile))
+            .count();
+    return fileCount > (depfile.isEmpty() ? 0 : 1);
   }
 
   private boolean isDeclared(String path) {

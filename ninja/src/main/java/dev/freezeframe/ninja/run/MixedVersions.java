@@ -34,10 +34,8 @@ import java.util.stream.Stream;
  *
  * @param names as in {@code Toolchain.digests}
  * @param reasonsByTask why each task that may have read the wrong version is not up to date
- * @param earlierReadPaths what those tasks have read in earlier runs, whose outputs are published
  */
-record MixedVersions(
-    SortedSet<String> names, Map<String, String> reasonsByTask, Set<String> earlierReadPaths) {
+record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask) {
   /** Installed files, as opposed to the configuration, logs and temporary files of a machine. */
   private static final Pattern INSTALLED_FILE =
       Pattern.compile(
@@ -78,7 +76,7 @@ record MixedVersions(
     List<String> candidates = new ArrayList<>(byProgram.keySet());
     byPath.keySet().forEach(path -> candidates.add(LocalTools.ENTRY_PREFIX + path));
     if (candidates.isEmpty()) {
-      return new MixedVersions(new TreeSet<>(), Map.of(), Set.of());
+      return new MixedVersions(new TreeSet<>(), Map.of());
     }
     Optional<ToolchainSurvey> survey = findSurvey(client, candidates);
     Set<ByteString> executedDigests =
@@ -115,26 +113,7 @@ record MixedVersions(
         }
       }
     }
-    Map<String, String> reasonsByTask = explainReaders(results, history, namesByRejected);
-    return new MixedVersions(
-        names, reasonsByTask, listRecordedReads(reasonsByTask.keySet(), history));
-  }
-
-  /** Omits the outputs of {@code edgeNames}, even if another of them has read one. */
-  private static Set<String> listRecordedReads(Set<String> edgeNames, BuildHistory history) {
-    Set<String> readPaths = new HashSet<>();
-    Set<String> outputPaths = new HashSet<>();
-    for (String name : edgeNames) {
-      Optional<EdgeRecord> record = history.findRecord(name).filter(EdgeRecord::hasObservations);
-      if (record.isPresent()) {
-        List<String> paths =
-            history.listObservations(record.get()).stream().map(Observation::getPath).toList();
-        readPaths.addAll(paths);
-        paths.stream().limit(record.get().getOutputObservationCount()).forEach(outputPaths::add);
-      }
-    }
-    readPaths.removeAll(outputPaths);
-    return readPaths;
+    return new MixedVersions(names, explainReaders(results, history, namesByRejected));
   }
 
   /**

@@ -502,6 +502,8 @@ public final class NinjaBuild {
     DyndepFiles dyndepFiles = readFinalDyndepFiles(results);
     Set<String> revertedPaths = publisher.listRevertedPaths();
     Predicate<String> isIrregularRead = publisher.selectIrregularReads(history);
+    List<List<String>> mixedOutputPaths =
+        RetainedHostEntries.listOutputPaths(history, mixed.reasonsByTask().keySet());
     // The recording reads no file of the source and build directories.
     try (BackgroundTask<ByteString> historyState =
         new BackgroundTask<>(
@@ -517,7 +519,9 @@ public final class NinjaBuild {
             })) {
       publishFiles(publisher, results, sourceOverrides);
       publisher.markIrregularFiles(isIrregularRead);
-      publisher.markOutdatedReads(mixed.earlierReadPaths());
+      for (List<String> outputPaths : mixedOutputPaths) {
+        publisher.markOutdatedOutputs(outputPaths);
+      }
       long publicationTimeNanos = FileMetadata.getCurrentTimeNanos();
       // The next call serializes only the digests that the recording has added.
       var _ = digests.serializeState();
@@ -582,7 +586,7 @@ public final class NinjaBuild {
             results);
     ResultRecorder recorder = new ResultRecorder(graph, dyndepFiles, history, files, revertedPaths);
     Map<String, BuildHistory.NewRecord> records = recorder.createRecords(results);
-    RetainedHostEntries.addEntries(records, results, submittedFiles);
+    RetainedHostEntries.addEntries(records, results, submittedFiles, graph.getBuildDirectory());
     history.removeRecords(recorder.listReplacedAbsentEdges(results));
     history.updateRecords(records, graph);
   }

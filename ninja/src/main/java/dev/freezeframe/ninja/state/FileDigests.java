@@ -180,7 +180,11 @@ public final class FileDigests implements DigestSource {
 
   /** Like {@link #advanceTimes}, but sets {@code backdated_time_ns}. */
   public void backdateTimes(Predicate<String> isSelected) {
-    assignOrderedTimes(isSelected, BACKDATED_TIME_NANOS, HashedFile.Builder::setBackdatedTimeNs);
+    assignOrderedTimes(
+        isSelected,
+        BACKDATED_TIME_NANOS,
+        (hashed, timeNanos) ->
+            hashed.clearMinModifiedTimeNs().clearAdvancedTimeNs().setBackdatedTimeNs(timeNanos));
   }
 
   private void assignOrderedTimes(

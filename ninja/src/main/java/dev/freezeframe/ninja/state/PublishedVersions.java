@@ -63,6 +63,10 @@ public final class PublishedVersions {
     return runVersions.keySet();
   }
 
+  public Set<String> listEarlierPaths() {
+    return earlierVersions.keySet();
+  }
+
   public List<FileEntry> listRunVersions(String path) {
     return runVersions.getOrDefault(path, List.of());
   }

@@ -254,11 +254,36 @@ class NinjaNestedBuildsIT {
     project.writeManifest(
         """
         build first: sh
-          c = cp -p ../source extracted; touch first
+          c = cp ../source extracted; touch -d 2020-01-01 extracted; touch first
         build stamp: sh first
           c = test object -nt extracted || cp extracted object; touch stamp
         """);
     executeAfterTask("stamp", "echo experiment > extracted; cp extracted object");
+    assertThat(project.resolveOutput("object")).hasContent("experiment");
+    project.runScript("rm build/first");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  @Test
+  @KnownIssue("overridden-object-survives-new-extraction")
+  void nextBuildUndoesAnIncrementalOverrideIfTheSourceIsExtractedAgain() throws IOException {
+    project.writeManifest(
+        """
+        build first: sh
+          c = cp -p ../source extracted; touch first
+        build stamp: sh first
+          c = test object -nt extracted -a -z "$$SUFFIX" || { cat extracted; printenv SUFFIX; true; } > object; $
+              touch stamp
+        """);
+    project.buildTargets();
+    project.runScript("rm build/stamp");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "stamp", "--env", "SUFFIX=-experiment");
+    project.resumeAndAttach(run);
+    project.runScript("rm build/first");
 
     project.buildTargets();
 
@@ -295,6 +320,30 @@ class NinjaNestedBuildsIT {
     project.buildTargets();
 
     assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"touch unrelated.d", "touch first second"})
+  void failedOverrideKeepsAnEditedGeneratedSource(String command) throws IOException {
+    project.writeManifest(
+        """
+        build always: sh
+          c = test ../generated -nt ../source || cp ../source ../generated
+        build unrelated: sh
+          c = %s; false
+          depfile = unrelated.d
+        """
+            .formatted(command));
+    project.buildTargets("always");
+    project.writeFile("generated", "edited");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "unrelated", "--env", "NAME=value");
+    run.resumeThroughApi();
+    project.runNinja("--attach", run.id()).expectExitCode(1);
+
+    project.buildTargets("always");
+
+    assertThat(project.directory().resolve("generated")).hasContent("edited");
   }
 
   private void executeAfterTask(String task, String script) {

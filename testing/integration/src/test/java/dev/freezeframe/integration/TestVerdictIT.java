@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
@@ -462,6 +463,19 @@ class TestVerdictIT {
     project.writeFile("build/copy", "broken");
 
     assertThat(project.runNinja("--test").exitCode()).isZero();
+  }
+
+  @Test
+  @KnownIssue("test-misses-file-of-failed-test")
+  void testSeesTheFileOfAnEarlierFailedTest() throws IOException {
+    configureCmake(
+        "Ninja",
+        """
+        add_test(writer sh -c "touch data && false")
+        add_test(reader cat data)
+        """);
+
+    assertThat(listFailedTests()).containsExactly("ctest/writer");
   }
 
   @Test

@@ -230,6 +230,29 @@ class ToolchainIT {
   }
 
   @Test
+  void upgradeRebuildsOnlyTheOutputsOfANestedMakeThatAlwaysRuns() throws IOException {
+    NinjaProject.assumeInstalled("make");
+    project.writeFile(
+        "Makefile",
+        "out%: source% ../configured\n\ttranslate > $@\n../configured: ../template\n\tfalse\n");
+    project.runScript("mkdir .git; touch configured template");
+    project.writeManifest(
+        """
+        build extracted: sh
+          c = touch ../configured source0 source1 extracted
+        build always: sh extracted
+          c = make -s -f ../Makefile out0 out1
+        """);
+    project.buildTargets();
+    Files.writeString(toolDirectory.resolve("old/translate"), "#!/bin/sh\necho new\n");
+    Files.delete(project.resolveOutput("out0"));
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("out1")).hasContent("new");
+  }
+
+  @Test
   void incrementalNestedMakeUsesOneVersionOfAProgram() throws IOException {
     NinjaProject.assumeInstalled("make");
     project.writeFile("Makefile", "out%: ../source%\n\ttranslate > $@\n");
