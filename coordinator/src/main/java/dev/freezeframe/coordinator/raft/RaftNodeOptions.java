@@ -22,6 +22,7 @@ final class RaftNodeOptions extends NodeOptions {
    */
   private static final int MAX_IN_FLIGHT_REQUESTS = 40;
 
+  private final ReplicaStorage storage;
   private final ReplicaRpcClient client;
   private final VoteFilter voteFilter;
   private final IntSupplier catchUpMargin;
@@ -32,6 +33,7 @@ final class RaftNodeOptions extends NodeOptions {
       VoteFilter voteFilter,
       IntSupplier catchUpMargin) {
     this.catchUpMargin = catchUpMargin;
+    this.storage = storage;
     this.client = client;
     this.voteFilter = voteFilter;
     setServiceFactory(storage);
@@ -58,6 +60,10 @@ final class RaftNodeOptions extends NodeOptions {
     // 1281).
     options.setStepDownWhenVoteTimedout(false);
     return options;
+  }
+
+  ReplicaStorage getStorage() {
+    return storage;
   }
 
   ReplicaRpcClient getClient() {

@@ -33,7 +33,7 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   private final SegmentedLog log;
   private final Path snapshotDirectory;
   private final VerifiedSnapshotStorage snapshots;
-  private final Consumer<Throwable> failureHandler;
+  private final LogStorageAdapter logAdapter;
 
   ReplicaStorage(ReplicaOptions options, Consumer<Throwable> failureHandler) throws IOException {
     Path directory = options.directory().toAbsolutePath();
@@ -41,11 +41,11 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     while (!Files.exists(existingAncestor)) {
       existingAncestor = requireNonNull(existingAncestor.getParent());
     }
-    this.failureHandler = failureHandler;
     votes =
         new VoteStore(
             directory.resolve("replica.properties"), options.cluster().clusterId(), failureHandler);
     log = new SegmentedLog(directory.resolve("log"), options.snapshotIntervalBytes() / 2);
+    logAdapter = new LogStorageAdapter(log, failureHandler);
     snapshotDirectory = directory.resolve("snapshots");
     snapshots = new VerifiedSnapshotStorage(snapshotDirectory, failureHandler);
     for (Path path = snapshotDirectory;
@@ -74,6 +74,10 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
 
   long getLastDurableIndex() {
     return log.getLastIndex();
+  }
+
+  boolean hasStalledRead() {
+    return logAdapter.hasStalledRead();
   }
 
   VerifiedSnapshotStorage getSnapshots() {
@@ -125,7 +129,7 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
 
   @Override
   public LogStorage createLogStorage(String uri, RaftOptions options) {
-    return new LogStorageAdapter(log, failureHandler);
+    return logAdapter;
   }
 
   @Override

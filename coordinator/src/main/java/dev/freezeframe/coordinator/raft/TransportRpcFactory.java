@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RaftRpcFactory;
 import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcServer;
 import com.alipay.sofa.jraft.util.Endpoint;
@@ -81,6 +82,10 @@ public final class TransportRpcFactory implements RaftRpcFactory {
       if (request instanceof RequestVoteRequest vote
           && !nodeOptions.getVoteFilter().allowsCandidate(vote)) {
         throw new RemotingException("this replica has not caught up since it started");
+      }
+      // The read may hold the node's lock, so the leader can neither serve nor step down.
+      if (request instanceof AppendEntriesRequest && nodeOptions.getStorage().hasStalledRead()) {
+        throw new RemotingException("a read of this replica's log is stalled");
       }
       var _ =
           nodeOptions

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.freezeframe.coordinator.raft.ReplicaGroup.Member;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -139,6 +140,29 @@ final class StartupGuardTest {
       assertThat(getClient(follower).queryStatuses(List.of(leader.endpoint), 30_000).values())
           .map(LogPosition::of)
           .containsExactly(new LogPosition(stored.term(), stored.index() + 1));
+    }
+  }
+
+  @Test
+  void leaderWhoseLogReadIsBlockedLosesItsFollowers() throws Exception {
+    try (var group = ReplicaGroup.startInitialized(directory, 3)) {
+      Member leader = group.awaitLeader();
+      List<Member> followers = group.getOthers(leader);
+      var storage = (ReplicaStorage) getNode(leader).getOptions().getServiceFactory();
+      LogStorage logStorage = storage.createLogStorage("", RaftNodeOptions.createRaftOptions());
+      Field logField = ReplicaStorage.class.getDeclaredField("log");
+      logField.setAccessible(true);
+      // An entry that is not applied stays in memory, so the heartbeats after it read no log.
+      synchronized (leader.state) {
+        leader.replica.proposeEntry(leader.state.leadingTerm.orElseThrow(), new byte[] {'x'});
+        waitUntil(
+            () -> followers.stream().allMatch(member -> member.state.getEntries().contains("x")));
+        synchronized (logField.get(storage)) {
+          Thread.ofPlatform().daemon().start(() -> logStorage.getEntry(1));
+
+          waitUntil(() -> followers.stream().anyMatch(Member::isConfirmedLeader));
+        }
+      }
     }
   }
 
