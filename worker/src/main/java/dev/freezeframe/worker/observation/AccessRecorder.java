@@ -37,6 +37,15 @@ public final class AccessRecorder implements SystemCallHandler {
 
   private static final int SECCOMP_FILTER_FLAG_NEW_LISTENER = 8;
 
+  private static final Set<ObservedCall> MOUNT_CALLS =
+      Set.of(
+          ObservedCall.CHROOT,
+          ObservedCall.FSMOUNT,
+          ObservedCall.MOUNT,
+          ObservedCall.MOVE_MOUNT,
+          ObservedCall.PIVOT_ROOT,
+          ObservedCall.SETNS);
+
   private final Instant startTime = Instant.now();
 
   /** Held while there are processes, and guards the fields below. */
@@ -59,6 +68,12 @@ public final class AccessRecorder implements SystemCallHandler {
 
   /** Once the task has created or moved a link, any path can lead to the host. */
   private boolean mayHaveCreatedLink;
+
+  /**
+   * Ends the recording of an unobservable task. A lookup could wait for the task's own FUSE server,
+   * whose calls wait for this handler.
+   */
+  private boolean mayHaveChangedMounts;
 
   public AccessRecorder(RootPaths rootPaths) {
     this.rootPaths = rootPaths;
@@ -245,6 +260,7 @@ public final class AccessRecorder implements SystemCallHandler {
     }
     Optional<ObservedCall> knownCall = ObservedCall.findCall(listener.getNumber());
     if (knownCall.isEmpty() || !listener.hasNativeArchitecture()) {
+      mayHaveChangedMounts = true;
       throw new UnobservableException("it makes a 32-bit or an unknown system call");
     }
     ObservedCall call = knownCall.get();
@@ -259,10 +275,12 @@ public final class AccessRecorder implements SystemCallHandler {
       case RENAME, RENAMEAT, RENAMEAT2 -> prepareRename(call, arguments, listener.getThreadId());
       default -> interruptions.recordSignalSource(call, arguments);
     }
+    if (incompletenessReason.isPresent()
+        && (mayHaveChangedMounts || accesses.size() >= MAX_ACCESS_COUNT)) {
+      return;
+    }
+    mayHaveChangedMounts |= MOUNT_CALLS.contains(call);
     if (accesses.size() >= MAX_ACCESS_COUNT) {
-      if (incompletenessReason.isPresent()) {
-        return;
-      }
       throw new UnobservableException("it makes over " + MAX_ACCESS_COUNT + " distinct accesses");
     }
     for (FileAccess decoded : CallDecoder.decodeCall(call, arguments)) {

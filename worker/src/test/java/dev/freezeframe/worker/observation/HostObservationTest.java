@@ -69,6 +69,23 @@ class HostObservationTest {
     assertThat(HostPaths.isOmitted(path)).isEqualTo(expected);
   }
 
+  /** A lookup in a FUSE mount would wait for its server, whose calls wait for the recorder. */
+  @Test
+  void recordingOfAnUnobservableTaskEndsAtAMount() throws Exception {
+    List<String> paths =
+        build.listPartiallyObservedPaths(
+            """
+            test -e "$(printf '\\377')"
+            cat ../host/d/f
+            python3 -c 'import ctypes; ctypes.CDLL(None).mount(b"", b"/missing", b"", 0, None)'
+            cat ../host/e/f
+            """);
+
+    assertThat(paths)
+        .anyMatch(path -> path.endsWith("/host/d/f"))
+        .noneMatch(path -> path.endsWith("/host/e/f"));
+  }
+
   @Test
   void followsLinksIntoAndOutOfTheRoots() throws Exception {
     assertThat(build.describeCommand("cat out/f ../host/in/a"))

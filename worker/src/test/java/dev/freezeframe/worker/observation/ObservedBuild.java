@@ -92,6 +92,21 @@ final class ObservedBuild implements AutoCloseable {
   /** Requires the command to succeed. */
   Optional<List<Observation>> waitForObservations(Execution execution) throws Exception {
     execution.task().waitForOutput();
+    return execution.recorder().collectObservations(createScope(), digests);
+  }
+
+  /** Requires the command to succeed and to be unobservable. */
+  List<String> listPartiallyObservedPaths(String command) throws Exception {
+    Execution execution = launchCommand(command);
+    if (waitForObservations(execution).isPresent()) {
+      throw new AssertionError("the command is observable: " + command);
+    }
+    return execution.recorder().collectPartialObservations(createScope(), digests).stream()
+        .map(Observation::getPath)
+        .toList();
+  }
+
+  private ObservationScope createScope() throws Exception {
     var layer =
         new Layer(
             List.of(lowerLayer),
@@ -102,9 +117,7 @@ final class ObservedBuild implements AutoCloseable {
             Map.of(),
             Set.of());
     var roots = new LayerView(layout, List.of(layer), new LayerIndex(), digests);
-    return execution
-        .recorder()
-        .collectObservations(BuildScopes.createScope(specification.build(), roots), digests);
+    return BuildScopes.createScope(specification.build(), roots);
   }
 
   List<Observation> observeCommand(String command) throws Exception {
