@@ -64,6 +64,15 @@ public record NinjaLog(BuildGraph graph) {
     return endTimesNanos;
   }
 
+  /** Returns, for the same outputs, the logged time, which is not before that of a dependency. */
+  Map<String, Long> readLoggedTimes() throws IOException {
+    Map<String, Duration> durations = readDurations();
+    Map<String, Long> timesNanos = readEndTimes();
+    timesNanos.replaceAll(
+        (output, endTime) -> endTime - durations.getOrDefault(output, Duration.ZERO).toNanos());
+    return timesNanos;
+  }
+
   private static Duration getDuration(String[] fields) {
     return Duration.ofMillis(
         Long.parseLong(fields[END_FIELD]) - Long.parseLong(fields[START_FIELD]));

@@ -434,6 +434,11 @@ public final class OutputPublisher {
       execDependentTasks.set(result.getTask(), dependsOnExec);
       boolean isIrregular =
           (result.getTouchedByExec() || result.getOverridden()) && mayBeNestedBuild(result);
+      // Its edge runs again, and must then find its other sources unpatched too.
+      boolean changesOverride =
+          !overriddenPaths.isEmpty()
+              && result.getOutputsList().stream()
+                  .anyMatch(output -> overriddenPaths.contains(resolvePath(output)));
       BitSet ancestors = result.getFailed() ? findAncestors(result) : new BitSet();
       for (int index = 0; index < result.getOutputsCount(); index++) {
         FileEntry output = result.getOutputs(index);
@@ -445,7 +450,7 @@ public final class OutputPublisher {
           throw new InvalidTreeException(
               "output " + path + " is outside the source and build directories");
         }
-        if (overriddenPaths.contains(path)) {
+        if (overriddenPaths.contains(path) || (changesOverride && isSourcePatch(output))) {
           changedOverrides.add(path);
         } else if (dependsOnExec && mayChangeSource(output)) {
           execDependentPaths.add(path);
@@ -483,6 +488,16 @@ public final class OutputPublisher {
             .filter(output -> output.hasFile() && !output.getPath().equals(depfile))
             .count();
     return fileCount > (depfile.isEmpty() ? 0 : 1);
+  }
+
+  /** Returns whether {@code output} has changed an undeclared source in place. */
+  private boolean isSourcePatch(FileEntry output) throws IOException {
+    String path = resolvePath(output);
+    return output.hasFile()
+        && !output.getCreated()
+        && !Path.of(path).startsWith(buildDirectory)
+        && !isDeclared(path)
+        && submitted.getVersion(path).hasFile();
   }
 
   private boolean isDeclared(String path) {

@@ -26,8 +26,8 @@ public final class PartialNinjaBuilds {
             .map(BuildEdge::getName)
             .filter(name -> !getRecord(history, name).getPatchedSourcesList().isEmpty())
             .toList();
-    Map<String, Long> endTimesNanos = patchingEdges.isEmpty() ? Map.of() : readEndTimes(graph);
-    if (endTimesNanos.isEmpty()) {
+    Map<String, Long> timesNanos = patchingEdges.isEmpty() ? Map.of() : readLoggedTimes(graph);
+    if (timesNanos.isEmpty()) {
       return Map.of();
     }
     SourceCreators creators = new SourceCreators(graph, history::findRecord);
@@ -38,7 +38,7 @@ public final class PartialNinjaBuilds {
       paths.forEach(
           path -> sourceCreators.addAll(creators.listCreatingAncestors(patchingEdge, path)));
       for (String ancestor : creators.listAncestors(patchingEdge)) {
-        if (endTimesNanos.getOrDefault(ancestor, 0L) > endTimesNanos.getOrDefault(patchingEdge, 0L)
+        if (timesNanos.getOrDefault(ancestor, 0L) > timesNanos.getOrDefault(patchingEdge, 0L)
             && (sourceCreators.contains(ancestor) || hasOutputAmong(history, ancestor, paths))) {
           reasonsByEdge.put(
               ancestor, "ninja has run it without " + patchingEdge + ", which patches its files");
@@ -60,9 +60,9 @@ public final class PartialNinjaBuilds {
     return history.findRecord(edge).orElse(EdgeRecord.getDefaultInstance());
   }
 
-  private static Map<String, Long> readEndTimes(BuildGraph graph) {
+  private static Map<String, Long> readLoggedTimes(BuildGraph graph) {
     try {
-      return new NinjaLog(graph).readEndTimes();
+      return new NinjaLog(graph).readLoggedTimes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -23,6 +23,7 @@ import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.AncestryHashes;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.HistoryCheck;
+import dev.freezeframe.ninja.state.PublishedVersions;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
@@ -243,9 +244,10 @@ public final class ResultRecorder {
 
   /**
    * Returns the recorded edges that the manifest lacks, and of whose {@link SourceTreeOutputs} the
-   * run has replaced one. They must execute if they return.
+   * run or the user has replaced one. They must execute if they return.
    */
-  public Set<String> listReplacedAbsentEdges(List<StagedResult> results) throws IOException {
+  public Set<String> listReplacedAbsentEdges(List<StagedResult> results, Path stateDirectory)
+      throws IOException {
     Map<String, List<String>> namesByPath = new HashMap<>();
     for (String name : history.listAbsentEdges(graph)) {
       for (String path : history.findRecord(name).orElseThrow().getSourceTreeOutputsList()) {
@@ -257,11 +259,21 @@ public final class ResultRecorder {
     if (paths.isEmpty()) {
       return names;
     }
-    for (StagedResult staged : results) {
-      for (FileEntry output : files.listOutputs(staged)) {
-        SourceReplacements.listReplacedPaths(paths, output, files.getSubmittedView().roots())
-            .forEach(path -> names.addAll(namesByPath.getOrDefault(path, List.of())));
+    FileView submitted = files.getSubmittedView().roots();
+    List<FileEntry> changes = new ArrayList<>();
+    results.forEach(staged -> changes.addAll(files.listOutputs(staged)));
+    // A published version counts as a replacement exactly if the submitted one differs from it.
+    for (FileEntry published : PublishedVersions.listWrittenFiles(stateDirectory)) {
+      changes.add(published.toBuilder().clearCreated().build());
+    }
+    for (String path : paths) {
+      if (submitted.findEntry(path).isEmpty()) {
+        names.addAll(namesByPath.getOrDefault(path, List.of()));
       }
+    }
+    for (FileEntry change : changes) {
+      SourceReplacements.listReplacedPaths(paths, change, submitted)
+          .forEach(path -> names.addAll(namesByPath.getOrDefault(path, List.of())));
     }
     return names;
   }

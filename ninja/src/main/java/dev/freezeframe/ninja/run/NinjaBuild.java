@@ -587,7 +587,7 @@ public final class NinjaBuild {
     ResultRecorder recorder = new ResultRecorder(graph, dyndepFiles, history, files, revertedPaths);
     Map<String, BuildHistory.NewRecord> records = recorder.createRecords(results);
     RetainedHostEntries.addEntries(records, results, submittedFiles, graph.getBuildDirectory());
-    history.removeRecords(recorder.listReplacedAbsentEdges(results));
+    history.removeRecords(recorder.listReplacedAbsentEdges(results, stateDirectory.getPath()));
     history.updateRecords(records, graph);
   }
 

@@ -153,6 +153,62 @@ class NinjaSourceWritersIT {
     assertThat(project.resolveOutput("table")).hasContent("ROW\nROW\nEND");
   }
 
+  @Test
+  void patchThatReturnsToTheManifestFollowsACheckoutInItsAbsence() throws IOException {
+    String edge = "build patched: sh ../fix\n  c = cat ../fix >> ../source && touch patched\n";
+    String checkout =
+        "echo patched > fix; until [ fix -nt build/patched ]; do touch fix; done; echo original > source";
+    project.writeFile("fix", "patched\n");
+    Path source = project.writeFile("source", "original\n");
+    project.writeManifest(edge);
+    project.buildTargets();
+    project.writeFile("source", "other branch\n");
+    project.writeManifest("build other: sh\n  c = touch other\n");
+    project.buildTargets();
+    project.runScript(checkout);
+    project.writeManifest(edge);
+
+    project.buildTargets();
+
+    assertThat(source).hasContent("original\npatched");
+  }
+
+  @Test
+  void slowExtractionIsNotRepeatedAfterACompleteBuildOfNinja() throws IOException {
+    NinjaProject.assumeInstalled("ninja");
+    project.writeManifest(
+        """
+        build extracted: sh
+          c = sleep 1; echo original | tee ../source ../other && touch extracted
+        build patched: sh extracted
+          c = sed -i s/original/patched/ ../source && touch patched
+        """);
+    project.buildTargets();
+    project.runScript("ninja -C build");
+    Path edited = project.writeFile("other", "edited");
+
+    assertThat(project.buildTargets()).isEmpty();
+
+    assertThat(edited).hasContent("edited");
+  }
+
+  @Test
+  void edgeThatHasPatchedAReplacedSourcePatchesItsOtherSourceOnce() throws IOException {
+    Path source = project.writeFile("source", "1");
+    Path other = project.writeFile("other", "1");
+    Path replacement = Files.writeString(cluster.createDirectory("fix").resolve("source"), "1 fix");
+    project.writeManifest(
+        "build patched: sh\n  c = sed -i s/1/10/ ../source ../other && touch patched\n");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "patched", "--source", source + "=" + replacement);
+    project.resumeAndAttach(run);
+
+    project.buildTargets();
+
+    assertThat(source).hasContent("10");
+    assertThat(other).hasContent("10");
+  }
+
   private void buildAndEditGenerator() throws IOException {
     project.writeFile("version", "old");
     project.writeManifest(
