@@ -20,10 +20,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -32,17 +34,17 @@ import java.util.stream.IntStream;
  * and pass that on through channels. A task is delayed if it:
  *
  * <ul>
- *   <li>waits for the end of its superseded attempt;
+ *   <li>waits for the end of its superseded attempt on a silent worker;
  *   <li>is ready, but was lost, matches no worker, or waits for its pool in order to run again;
  *   <li>waits for something that a silent worker may have: a blob, room for a copy or a slot. For a
- *       transfer it suffices that a peer does not answer the task's own worker;
+ *       transfer it suffices that no peer answers the task's own worker;
  *   <li>has a dependency that runs on a silent worker, awaits a held sender or is stopped by a
  *       debugger;
  *   <li>executes as an early receiver.
  * </ul>
  *
- * <p>On a cycle, a wait for a pool or a superseded attempt counts only while a worker is silent. A
- * hold can rerun its receiver, and with it the cycle, which would otherwise repeat that wait.
+ * <p>On a cycle, a wait for a pool counts only if a silent worker has one of its slots. A hold can
+ * rerun its receiver, and with it the cycle, which would otherwise repeat that wait.
  */
 final class DelayedReceivers implements StateListener {
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
@@ -139,6 +141,7 @@ final class DelayedReceivers implements StateListener {
       BitSet earlyReceivers,
       IntPredicate isOnCycle,
       boolean hasSilentWorker) {
+    Set<Requirements> silentSlots = hasSilentWorker ? findSilentSlots(run) : Set.of();
     IntStream roots =
         IntStream.range(0, run.getGraph().getTaskCount())
             .mapMulti(
@@ -155,8 +158,9 @@ final class DelayedReceivers implements StateListener {
                           .filter(next -> run.getTask(next).getPhase() == TaskState.Phase.PENDING)
                           .forEach(sink);
                     }
-                  } else if (awaitsReaping(run, task, isOnCycle)
-                      || lacksWorker(run, task, view, isOnCycle, hasSilentWorker)) {
+                  } else if ((state.getPhase() == TaskState.Phase.PENDING
+                          && awaitsSilentWorker(state))
+                      || lacksWorker(run, task, view, isOnCycle, silentSlots)) {
                     sink.accept(task);
                   }
                 });
@@ -168,11 +172,22 @@ final class DelayedReceivers implements StateListener {
     return receivers;
   }
 
-  private boolean awaitsReaping(Run run, int task, IntPredicate isOnCycle) {
-    TaskState state = run.getTask(task);
-    return state.getPhase() == TaskState.Phase.PENDING
-        && state.hasUnreaped()
-        && (leases.isSilent(WorkerId.of(state.getUnreaped().getWorker())) || !isOnCycle.test(task));
+  private boolean awaitsSilentWorker(TaskState state) {
+    return state.hasUnreaped() && leases.isSilent(WorkerId.of(state.getUnreaped().getWorker()));
+  }
+
+  /** Returns the requirements of the tasks that occupy a slot on a silent worker. */
+  private Set<Requirements> findSilentSlots(Run run) {
+    return IntStream.range(0, run.getGraph().getTaskCount())
+        .filter(
+            task -> {
+              TaskState state = run.getTask(task);
+              return awaitsSilentWorker(state)
+                  || (state.getPhase() == TaskState.Phase.ASSIGNED
+                      && leases.isSilent(WorkerId.of(state.getCurrent().getWorker())));
+            })
+        .mapToObj(run.getGraph()::getRequirements)
+        .collect(Collectors.toSet());
   }
 
   /** The leader does not know with which worker a task exchanges blobs. */
@@ -192,7 +207,11 @@ final class DelayedReceivers implements StateListener {
    * free worker is ordinary on a busy cluster.
    */
   private static boolean lacksWorker(
-      Run run, int task, SchedulingView view, IntPredicate isOnCycle, boolean hasSilentWorker) {
+      Run run,
+      int task,
+      SchedulingView view,
+      IntPredicate isOnCycle,
+      Set<Requirements> silentSlots) {
     if (!run.isReady(task) || view.isDeferred().test(task)) {
       return false;
     }
@@ -201,8 +220,13 @@ final class DelayedReceivers implements StateListener {
     return wasLost(state)
         || switch (view.blockingReasons().get(requirements)) {
           case MATCHING_WORKER -> true;
-          case POOL -> hasSilentWorker || (state.getEarlierCount() > 0 && !isOnCycle.test(task));
-          case FREE_CAPACITY -> hasSilentWorker && requirements.getLabelsCount() > 0;
+          case POOL ->
+              silentSlots.stream().anyMatch(slot -> slot.getPool().equals(requirements.getPool()))
+                  || (state.getEarlierCount() > 0 && !isOnCycle.test(task));
+          case FREE_CAPACITY ->
+              requirements.getLabelsCount() > 0
+                  && silentSlots.stream()
+                      .anyMatch(slot -> slot.getLabelsMap().equals(requirements.getLabelsMap()));
           case CYCLE_MEMORY, JOB_LIMIT -> false;
           case null -> false;
         };

@@ -483,7 +483,7 @@ final class UpstreamRerunTest {
     scenario.simulation.runFor(Duration.ofMillis(200));
 
     scenario.isolateWorker(worker);
-    scenario.simulation.runFor(Duration.ofMillis(2000));
+    scenario.simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(scenario.getTask(1).getPhase()).isEqualTo(TaskState.Phase.ASSIGNED);
     assertThat(scenario.getTask(2).getCurrent().getHasExpiredWait()).isFalse();
@@ -491,9 +491,19 @@ final class UpstreamRerunTest {
 
   @Test
   void receiverOutlastsAFetchThatWaitsForASilentWorker() {
+    assertReceiverOutlastsAStalledFetch(2);
+  }
+
+  @Test
+  @KnownIssue("stalled-input-holder-expires-receive-timeout")
+  void shortReceiveOutlastsAFetchThatWaitsForASilentWorker() {
+    assertReceiverOutlastsAStalledFetch(1);
+  }
+
+  private void assertReceiverOutlastsAStalledFetch(int timeoutSeconds) {
     SimulatedWorker idleWorker = List.copyOf(scenario.simulation.getWorkers()).getLast();
     scenario.addTask(CONNECT, sendTo(1)).addReceivers(1);
-    scenario.addTask(CONNECT, receiveWithin(2));
+    scenario.addTask(CONNECT, receiveWithin(timeoutSeconds));
     scenario.simulation.fetchBlockedTasks.add(0);
     scenario.startRun();
     assertThat(List.of(scenario.getWorkerOf(0), scenario.getWorkerOf(1)))
@@ -548,14 +558,14 @@ final class UpstreamRerunTest {
         .addReceivers(2)
         .getRequirementsBuilder()
         .putLabels(SimulatedWorker.ID_LABEL, "worker-3");
-    scenario.addTask(CONNECT, new Instruction.Call(createReceive(3300)));
+    scenario.addTask(CONNECT, new Instruction.Call(createReceive(4200)));
     scenario.startRun();
 
     String isolatedId = scenario.getWorkerOf(0).getId();
     scenario.simulation.getWorkers().stream()
         .filter(worker -> !worker.getId().equals(isolatedId))
         .forEach(worker -> scenario.simulation.network.blockFrames(isolatedId, worker.getId()));
-    scenario.simulation.runFor(Duration.ofSeconds(3));
+    scenario.simulation.runFor(Duration.ofSeconds(4));
     assertThat(scenario.getTask(2).getCurrent().getHasExpiredWait()).isFalse();
     scenario.simulation.network.removeFaults();
 
@@ -580,6 +590,33 @@ final class UpstreamRerunTest {
     assertThat(scenario.getAttempt(0).endpoint.getFrozenSenderNanos()).isZero();
   }
 
+  @Test
+  void workerThatNoTaskNeedsHoldsNoReceiverBehindAPool() {
+    scenario.poolDepths.put("pool", 1);
+    scenario.addTask(computeFor(20)).setPriority(1000).getRequirementsBuilder().setPool("pool");
+    scenario.addTask(CONNECT, sendTo(2)).addReceivers(2).getRequirementsBuilder().setPool("pool");
+    scenario.addTask(CONNECT, DRAIN);
+    scenario.startRun();
+
+    scenario.simulation.getWorker("worker-3").getProcess().stall(Scenario.BEYOND_FENCE_TIMEOUT);
+    scenario.simulation.runFor(Scenario.BEYOND_FENCE_TIMEOUT);
+
+    assertThat(scenario.getAttempt(2).endpoint.getFrozenSenderNanos()).isZero();
+  }
+
+  @Test
+  void slowSaveHoldsNoReceiverWhileOnePeerAnswers() {
+    scenario.addTask(CONNECT, computeFor(1)).addReceivers(1);
+    scenario.addTask(CONNECT, DRAIN);
+    scenario.startRun();
+
+    scenario.getAttempt(0).isReplicationBlocked = true;
+    scenario.simulation.network.holdFrames(scenario.getWorkerOf(0).getId(), "worker-3");
+    scenario.simulation.runFor(Duration.ofSeconds(6));
+
+    assertThat(scenario.getAttempt(1).endpoint.getFrozenSenderNanos()).isZero();
+  }
+
   private void restartFirstTaskAfter(int seconds) {
     scenario.startRun();
     scenario.simulation.runFor(Duration.ofSeconds(seconds));
@@ -601,10 +638,10 @@ final class UpstreamRerunTest {
   }
 
   private static Instruction receiveWithin(int seconds) {
-    return new Instruction.Call(createReceive(seconds * 1000));
+    return new Instruction.Call(createReceive(seconds * 1000L));
   }
 
-  private static Request createReceive(int timeoutMs) {
+  private static Request createReceive(long timeoutMs) {
     return new Request.Receive(1, OptionalLong.of(Duration.ofMillis(timeoutMs).toNanos()));
   }
 }

@@ -107,7 +107,7 @@ public interface TaskEndpoint {
    */
   default void setTransferring(boolean transferring) {}
 
-  /** Returns whether a peer has failed to answer during the current transfer. */
+  /** Returns whether every peer fails to answer during the current transfer. */
   default boolean hasSilentPeer() {
     return false;
   }

@@ -1,29 +1,27 @@
 package dev.freezeframe.worker.channel.endpoint;
 
-import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Probes the worker's peers while one attempt fetches or saves, to tell a transfer that a fault may
  * delay from a large one. A transfer takes much longer to time out, and the leader does not see a
- * partition between workers.
+ * partition between workers. One peer that answers suffices, because the transfer may not need the
+ * others.
  */
 final class TransferMonitor {
   /** Most transfers end before the first check, and cause no probe. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
   /** Counts checks instead of time, so that a stall of this worker is not blamed on another. */
-  private static final int MAX_FAILED_CHECK_COUNT = 2;
+  private static final int MAX_FAILED_CHECK_COUNT = 4;
 
   private final WorkerContext context;
   private final Runnable onChanged;
 
-  /** The peers that have not answered since {@link #roundStartNanos}. */
-  private final List<WorkerAddress> pendingPeers = new ArrayList<>();
+  /** The time of the first probes that no peer has answered. */
+  private OptionalLong roundStartNanos = OptionalLong.empty();
 
-  private long roundStartNanos;
   private long transferCount;
   private int failedCheckCount;
   private boolean isEnabled;
@@ -42,7 +40,7 @@ final class TransferMonitor {
     if (enabled != isEnabled) {
       isEnabled = enabled;
       transferCount++;
-      pendingPeers.clear();
+      roundStartNanos = OptionalLong.empty();
       setFailedCheckCount(0);
       if (enabled) {
         scheduleCheck(transferCount);
@@ -62,14 +60,17 @@ final class TransferMonitor {
   }
 
   private void checkPeers() {
-    pendingPeers.retainAll(context.peers);
-    pendingPeers.removeIf(peer -> context.probes.hasContactSince(peer, roundStartNanos));
-    setFailedCheckCount(pendingPeers.isEmpty() ? 0 : failedCheckCount + 1);
-    if (pendingPeers.isEmpty()) {
-      roundStartNanos = context.getNanoTime();
-      pendingPeers.addAll(context.peers);
+    boolean hasFailed =
+        roundStartNanos.isPresent()
+            && !context.peers.isEmpty()
+            && context.peers.stream()
+                .noneMatch(
+                    peer -> context.probes.hasContactSince(peer, roundStartNanos.getAsLong()));
+    setFailedCheckCount(hasFailed ? failedCheckCount + 1 : 0);
+    if (!hasFailed) {
+      roundStartNanos = OptionalLong.of(context.getNanoTime());
     }
-    pendingPeers.forEach(context.probes::probeWorker);
+    context.peers.forEach(context.probes::probeWorker);
   }
 
   private void setFailedCheckCount(int count) {
