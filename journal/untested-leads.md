@@ -5,7 +5,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 ## Could lose data or give a wrong answer
 
-- Under `-k`, a test that needs the file of an earlier failed test is reported as failed, although `ctest` passes it.
 - No AArch64 program has been paused.
 
 ## Could hang or refuse
