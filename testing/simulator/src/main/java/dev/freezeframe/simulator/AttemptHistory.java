@@ -60,6 +60,9 @@ final class AttemptHistory {
 
   final Map<String, String> writtenFiles = new HashMap<>();
 
+  /** Whether its endpoint had an unconfirmed timeout when the task ended. */
+  boolean hasUnconfirmedTimeout;
+
   int sourceUpdateCount;
   boolean succeeded;
   boolean hasLocalOutputs;

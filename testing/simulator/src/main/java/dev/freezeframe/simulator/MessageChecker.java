@@ -121,7 +121,8 @@ final class MessageChecker {
       AttemptHistory history = simulation.checker.getHistory(sender);
       receiver.history.recordContact(senderTask);
       Property.P4_EXACTLY_ONCE.check(
-          (history.succeeded || history.closedReceivers.contains(task))
+          ((history.succeeded && !history.hasUnconfirmedTimeout)
+                  || history.closedReceivers.contains(task))
               && history.getSentMessages(task).size()
                   == receiver.history.getReceivedCount(senderTask),
           () ->

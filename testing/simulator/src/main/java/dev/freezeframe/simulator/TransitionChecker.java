@@ -329,7 +329,8 @@ final class TransitionChecker {
 
   /** A poller cannot always tell whether a silent sender was held. */
   private static boolean mayBeRejected(AttemptHistory history) {
-    return !history.succeeded || !history.silentSenders.isEmpty();
+    return !history.succeeded
+        || (history.hasUnconfirmedTimeout && !history.silentSenders.isEmpty());
   }
 
   private static void addDownstreamTasks(BitSet tasks, RunSnapshot run, boolean includesReceivers) {
