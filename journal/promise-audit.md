@@ -52,3 +52,19 @@ separate machines, and for an attempt whose processes the monitor has not seen.
 
 One run of `RandomFaultsIT` at a load of 150 failed on a true report: the attempt was stopped twice, and killed between its first heartbeat and the record of its start,
 so the checker missed the first stop. It now takes such a start from the monitor's lifetime of the process. The records of that run then pass.
+
+## Changes to existing tests
+
+A model reviewer that had not written them read the changes since d67c78b5, and three earlier ones.
+
+| Test or checker | Verdict |
+| --- | --- |
+| `TransitionChecker`, `MessageChecker` | They had become looser: any empty poll excused a rerun, and a sender with an unconfirmed timeout could end a stream. Both conditions are back, beside the new check of abandoned senders. |
+| `ProgressCheck`, `CommittedState` | The same comparison, now at one log index and within 50 ms. The old one could read a replica before it had applied a committed record. |
+| `CheckedEndpoint` | It only forwards new methods. |
+| `SystemCallHandlerTest#stopsAThreadThatWaitsForTheHandler...` | The old test required the interruption that caused a wrong `EINTR`. The new one requires one answer and no execution after it. A stop now waits for the handler, which is a recorded cost. |
+| `DisturbedAttemptIT#watchdogWhoseSleep...` | The old test required a rerun, which an extended `sleep` does not need. It keeps its assertion with `usleep`, and `#pauseDoesNotShortenTheSleepOfAWatchdog` covers `sleep`. |
+| Former known issues in `AttachedDebuggerIT`, `CompletedCallIT`, `DisturbedAttemptIT`, `NinjaNestedBuildsIT`, `NinjaSourceEditsIT`, `OverdueCommitIT`, `ToolchainIT` | Apart from that watchdog, their scenarios, limits and assertions are unchanged. |
+| `ActionCacheIT`, `RootObservationTest`, `UnreachableSenderTest`, `UpstreamRerunTest`, the other edits of `NinjaNestedBuildsIT` and `AttachedDebuggerIT` | More cases or assertions, or extracted methods |
+| `ImportRulesTest` | Looser by one package, on purpose: the worker parses dyndep files with `ninja.manifest`, as the coordinator does. The old rule would need a second parser. |
+| `InterruptedCallTest#completionBesideAPossibleTracerDisturbs` | Looser. `make -v` and `perl -e 1` start no tracer, and required a rule that [was undone](bugs/short-pause-reruns-make-with-blocked-writer.md). What it covered has tests in `CompletedCallIT`, one of them the known issue `resumed-writer-stays-traced`. |
