@@ -221,7 +221,7 @@ public final class SourceGuard {
     }
     boolean hasNothingNew =
         ninjaTimeNanos != null
-            || (record.getExecutionReason().isEmpty() && hasSameContent(change, published));
+            || (record.getExecutionReason().isEmpty() && (hasSameContent(change, published) || hasReadRecordedFiles(staged, record, original)));
     boolean isUntouched =
         touchTimes.readNewestSourceTime(dyndepFiles.completeEdge(edge), staged.depfileInputs())
             <= Objects.requireNonNullElse(ninjaTimeNanos, record.getRecordedTimeNs());
@@ -229,6 +229,19 @@ public final class SourceGuard {
         hasNothingNew && isUntouched && areObserved(writes)
             ? Objection.REVERTED_EDIT
             : Objection.DISCARDED_EDIT);
+  }
+
+  /** A generator that writes the date has a new result without a new input. */
+  private boolean hasReadRecordedFiles(StagedResult staged, EdgeRecord record, FileEntry output) {
+    Set<Observation> recorded =
+        new HashSet<>(record.hasObservations() ? history.listObservations(record) : List.of());
+    return staged.observations().orElse(List.of()).stream()
+        .filter(
+            read ->
+                read.getType() == Observation.Type.FILE
+                    || read.getType() == Observation.Type.EXECUTABLE)
+        .filter(read -> !read.getPath().equals(output.getPath()))
+        .allMatch(recorded::contains);
   }
 
   private Map<String, Long> getNinjaEndTimes() throws IOException {

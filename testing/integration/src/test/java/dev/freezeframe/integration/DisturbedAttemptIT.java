@@ -370,6 +370,74 @@ class DisturbedAttemptIT {
     assertJobPrecedesSleepOf("timer");
   }
 
+  @Test
+  void pauseDoesNotShortenTheSleepOfAReceiver() throws InterruptedException {
+    String job =
+        "%s; echo >>$PROBE/sent; wait_for_gate end; sleep 2; %s"
+            .formatted(createSendCommand("truncated"), createSendCommand("complete"));
+    workflow.addTask("job", probe.createCommand(job)).sendsTo("test");
+    probe
+        .addPythonTask(
+            workflow,
+            "test",
+            """
+            task = freezeframe.connect()
+            append_line("ready", ""); time.sleep(20)
+            open("result", "wb").write(task.receive_batch(2)[-1].payload)
+            """)
+        .outputs("result");
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
+    probe.waitForLines("sent", 1);
+
+    holdPause(run, Duration.ofSeconds(20));
+
+    assertDeadlineIsMet(run);
+  }
+
+  @Test
+  void sleepIsNotExtendedBeyondItsTimeout() throws InterruptedException {
+    String script =
+        """
+        if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; echo >>$PROBE/ready; wait_for_gate end; fi
+        timeout 30 sh -c 'echo >>$PROBE/ready; exec sleep 20'
+        """;
+    workflow.addTask("test", probe.createCommand(script)).sendsTo("receiver");
+    workflow.addTask("receiver", "true");
+    TestRun run = workflow.submit();
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      pauseAndResume(run, attempt);
+    }
+    probe.waitForLines("ready", 4);
+
+    holdPause(run, Duration.ofSeconds(12));
+
+    run.waitUntilSucceeded();
+    assertThat(probe.listStartedAttempts("test")).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void extendedSleepDoesNotLoseToShortenedOnes() throws InterruptedException {
+    String script =
+        """
+        (sleep 12; : >done) & echo >>$PROBE/ready
+        for index in $(seq 16); do [ -e done ] || ./usleep 1000; done
+        if [ -e done ]; then printf complete; else printf truncated; fi >result
+        wait; wait_for_gate end
+        """;
+    addTaskWithUsleep("test", script).sendsTo("receiver").outputs("result");
+    workflow.addTask("receiver", "true");
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 1);
+
+    for (int index = 0; index < 12 && probe.listStartedAttempts("test").size() == 1; index++) {
+      holdPause(run, Duration.ofMillis(700));
+      Thread.sleep(Duration.ofMillis(200));
+    }
+
+    assertDeadlineIsMet(run);
+  }
+
   private void assertJobPrecedesSleepOf(String taskId) throws InterruptedException {
     TestRun run = workflow.submit();
     probe.waitForLines("ready", 1);
@@ -427,7 +495,7 @@ class DisturbedAttemptIT {
 
   @Test
   void receiverWhoseSleepAPauseHasShortenedKeepsNoTimeout() throws InterruptedException {
-    TestRun run = pauseSleepingReceiver();
+    TestRun run = pauseSleepingReceiver("./usleep 8000");
     probe.waitForLines("called", 1);
 
     probe.openGate("end");
@@ -440,7 +508,7 @@ class DisturbedAttemptIT {
   void receiverThatGetsItsMessageAfterAShortenedSleepIsNotRerun() throws InterruptedException {
     probe.openGate("end");
 
-    pauseSleepingReceiver().waitUntilSucceeded();
+    pauseSleepingReceiver("sleep 8").waitUntilSucceeded();
 
     assertThat(probe.listStartedAttempts("test")).containsExactly(1);
   }
@@ -449,21 +517,18 @@ class DisturbedAttemptIT {
    * Pauses a receiver during its sleep. Its first attempt then times out unless the gate {@code
    * end} was open, at which the sender sends. It has a line in {@code called} once that is decided.
    */
-  private TestRun pauseSleepingReceiver() throws InterruptedException {
+  private TestRun pauseSleepingReceiver(String sleepCommand) throws InterruptedException {
     String send =
         "python3 -c \"import freezeframe; freezeframe.connect().send('test', b'complete')\"";
     workflow.addTask("sender", probe.createCommand("wait_for_gate end; " + send)).sendsTo("test");
     workflow.writeSource(
         "receiver.py",
         """
-        import freezeframe, os, time
+        import freezeframe, os
         probe = os.environ["PROBE"]
         is_message_due = os.path.exists(probe + "/end.gate")
         task = freezeframe.connect()
-        if os.environ["FREEZEFRAME_ATTEMPT"] == "1":
-            print(file=open(probe + "/ready", "a"), flush=True)
-            time.sleep(8)
-        else:
+        if os.environ["FREEZEFRAME_ATTEMPT"] != "1":
             print(file=open(probe + "/called", "a"), flush=True)
             is_message_due = True
         try:
@@ -473,8 +538,8 @@ class DisturbedAttemptIT {
         print(file=open(probe + "/called", "a"), flush=True)
         open("result", "wb").write(result)
         """);
-    workflow
-        .addTask("test", probe.createCommand("python3 receiver.py"))
+    String script = "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then %s & echo >>$PROBE/ready; wait; fi; python3 receiver.py";
+    addTaskWithUsleep("test", script.formatted(sleepCommand))
         .inputs("receiver.py")
         .outputs("result");
     TestRun run = workflow.submit();

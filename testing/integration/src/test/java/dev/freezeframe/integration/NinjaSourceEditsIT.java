@@ -359,6 +359,18 @@ class NinjaSourceEditsIT {
   }
 
   @Test
+  void otherVersionOfADatedDeclaredOutputFailsOnlyOneBuild() throws IOException {
+    project.writeManifest("build ../config: sh\n  c = date +%N > ../config\n");
+    project.buildTargets();
+    Path config = project.writeFile("config", "of another build directory");
+
+    expectConflict(config);
+
+    project.buildTargets();
+    assertThat(config).hasContent("of another build directory");
+  }
+
+  @Test
   void declaredOutputThatMayBeOfAnotherBranchIsNeverUsed() throws IOException {
     Path config = writeOutputOfAnotherBranch();
 

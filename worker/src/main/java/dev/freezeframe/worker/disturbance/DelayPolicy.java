@@ -12,8 +12,8 @@ package dev.freezeframe.worker.disturbance;
  *     only if its later attempts do not count them.
  * @param suspectsDescriptors the same for a call whose descriptor another thread can have replaced,
  *     in a stop of any length
- * @param mayPrecedeReceiver whether a receiver can wait for its messages or its end, so that any of
- *     its sleeps can serve as the timeout of other tasks
+ * @param mayPrecedeReceiver whether it has channels, or a receiver can wait for its end, so that
+ *     any of its sleeps can serve as the timeout of other tasks
  */
 public record DelayPolicy(
     boolean isObserved,
@@ -29,10 +29,5 @@ public record DelayPolicy(
         /* countsSuspicions= */ true,
         /* suspectsDescriptors= */ countsShortStops,
         /* mayPrecedeReceiver= */ false);
-  }
-
-  /** Returns whether a shortened sleep could change a result that no other rule discards. */
-  boolean extendsSleeps() {
-    return mayPrecedeReceiver || !countsSuspicions;
   }
 }

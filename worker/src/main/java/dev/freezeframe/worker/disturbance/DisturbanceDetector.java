@@ -121,8 +121,11 @@ public final class DisturbanceDetector {
   /** Whether the latest search for clock readers in a stop has found none. */
   private boolean isClockFree;
 
-  /** Whether the latest sample of a stop has found a timer whose early expiry can go unnoticed. */
-  private boolean hasToleratedTimer;
+  /** Whether the latest sample of a stop has found a timer that is no sleep. */
+  private boolean hasOtherTimer;
+
+  /** Whether a stop has extended only some of the sleeps, which may race each other. */
+  private boolean hasMixedSleeps;
 
   public DisturbanceDetector(String command) {
     this.command = command;
@@ -160,13 +163,16 @@ public final class DisturbanceDetector {
 
   /**
    * Returns how the calls of the current stop are treated. Sleeps are not extended beside a clock
-   * reader or a tolerated timer, whose deadline a longer sleep could make the command miss.
+   * reader, a timer or a shortened sleep, whose deadline a longer sleep could make the command
+   * miss.
    */
   public ThawPolicy planThaw() {
     return new ThawPolicy(
         policy.suspectsDescriptors(),
         currentStop.stream()
-            .filter(_ -> policy.extendsSleeps() && isClockFree && !hasToleratedTimer)
+            .filter(
+                _ ->
+                    policy.mayPrecedeReceiver() && isClockFree && !hasOtherTimer && !hasMixedSleeps)
             .mapToLong(stop -> stop.startNanos)
             .findAny());
   }
@@ -215,9 +221,7 @@ public final class DisturbanceDetector {
       isClockFree = merged.clockReader().isEmpty();
     }
     if (merged.inspection().includesTimers()) {
-      hasToleratedTimer =
-          merged.timers().stream()
-              .anyMatch(timer -> !timer.isSleep() && timer.kind() != TimerKind.EXACT);
+      hasOtherTimer = !merged.timers().stream().allMatch(Timer::isSleep);
     }
   }
 
@@ -234,6 +238,8 @@ public final class DisturbanceDetector {
     currentStop = Optional.empty();
     Duration length = stop.getLength();
     Findings findings = stop.findings.orElseThrow().withoutSleeps(extendedThreadIds);
+    hasMixedSleeps |=
+        !extendedThreadIds.isEmpty() && findings.timers().stream().anyMatch(Timer::isSleep);
     allDelays.addDelay(length, /* isStop= */ true);
     findings
         .observer()

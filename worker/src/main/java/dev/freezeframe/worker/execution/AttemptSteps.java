@@ -160,7 +160,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
             /* countsShortStops= */ !hasChannels,
             countsSuspicions,
             /* suspectsDescriptors= */ countsSuspicions,
-            specification.getMayPrecedeReceiver()));
+            hasChannels || specification.getMayPrecedeReceiver()));
     log.setFlusher(sandbox::flushLog);
     endpoint.setReceiveTimeoutListener(sandbox::recordReceiveTimeout);
     sandbox.setDebuggerStopListener(endpoint::setStoppedByDebugger);

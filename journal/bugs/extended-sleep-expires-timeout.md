@@ -1,0 +1,7 @@
+# An extended sleep expired its `timeout`
+
+- **Found by** a model tester.
+- **How it showed:** A sender with `timeout 8 sleep 5` ran again until the pauses ended.
+- **Cause:** It was a regression of [pause-expires-sleep-of-another-task](pause-expires-sleep-of-another-task.md). The sleep was extended, and the timer was not.
+- **Fix:** No sleep is extended beside any other timer.
+- **Test:** `DisturbedAttemptIT#sleepIsNotExtendedBeyondItsTimeout`.
