@@ -221,7 +221,9 @@ public final class SourceGuard {
     }
     boolean hasNothingNew =
         ninjaTimeNanos != null
-            || (record.getExecutionReason().isEmpty() && (hasSameContent(change, published) || hasReadRecordedFiles(staged, record, original)));
+            || (record.getExecutionReason().isEmpty()
+                && (hasSameContent(change, published)
+                    || hasReadRecordedFiles(staged, record, original)));
     boolean isUntouched =
         touchTimes.readNewestSourceTime(dyndepFiles.completeEdge(edge), staged.depfileInputs())
             <= Objects.requireNonNullElse(ninjaTimeNanos, record.getRecordedTimeNs());

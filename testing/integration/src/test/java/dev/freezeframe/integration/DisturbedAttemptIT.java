@@ -538,7 +538,8 @@ class DisturbedAttemptIT {
         print(file=open(probe + "/called", "a"), flush=True)
         open("result", "wb").write(result)
         """);
-    String script = "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then %s & echo >>$PROBE/ready; wait; fi; python3 receiver.py";
+    String script =
+        "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then %s & echo >>$PROBE/ready; wait; fi; python3 receiver.py";
     addTaskWithUsleep("test", script.formatted(sleepCommand))
         .inputs("receiver.py")
         .outputs("result");
