@@ -147,13 +147,18 @@ record DeclaredChanges(
               ? alias.filter(phony -> phony.listPrerequisites().isEmpty()).isPresent()
               : entry.get().getModifiedTimeNs() > outputTimeNanos
                   && !digests.hasAdvancedTime(entry.get())
-                  && !recorded.contains(
-                      Observations.observePath(
-                          submitted, entry.get().getPath(), Observation.Kind.ENTRY)))) {
+                  && !recorded.contains(observeContent(entry.get())))) {
         return true;
       }
     }
     return false;
+  }
+
+  private Observation observeContent(FileEntry input) throws IOException {
+    return Observations.observePath(
+        submitted,
+        input.getPath(),
+        input.hasDirectory() ? Observation.Kind.LISTING : Observation.Kind.ENTRY);
   }
 
   private static boolean hasOtherCommand(BuildEdge edge, StagedResult staged, EdgeRecord record) {

@@ -308,8 +308,9 @@ class DisturbedAttemptIT {
         if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; fi
         (wait_for_gate end; : >done) &
         until [ -e done ]; do %s & echo >>$PROBE/ready; wait $!; done
-        """;
-    addTaskWithUsleep("test", script.formatted(sleepCommand)).sendsTo("receiver");
+        """
+            .formatted(sleepCommand);
+    addTaskWithUsleep("test", script).sendsTo("receiver");
 
     assertFourthAttemptSurvivesPauses(3);
   }
@@ -336,8 +337,9 @@ class DisturbedAttemptIT {
         for index in 1 2 3 4 5 6 7 8; do [ -e done ] || %s; done
         if [ -e done ]; then printf complete; else printf truncated; fi >result
         wait
-        """;
-    addTaskWithUsleep("test", script.formatted(sleepCommand)).sendsTo("receiver").outputs("result");
+        """
+            .formatted(sleepCommand);
+    addTaskWithUsleep("test", script).sendsTo("receiver").outputs("result");
     workflow.addTask("receiver", "true");
     TestRun run = workflow.submit();
     for (int attempt = 1; attempt <= 3; attempt++) {
@@ -468,10 +470,10 @@ class DisturbedAttemptIT {
   private TestWorkflow.TaskBuilder addJobAndReceiver(String timeoutExpression) {
     String job = "wait_for_gate end; sleep 2; " + createSendCommand("complete");
     workflow.addTask("job", probe.createCommand(job)).sendsTo("test");
-    String receiver = "open('result', 'wb').write(freezeframe.connect().receive(%s).payload)";
-    return probe
-        .addPythonTask(workflow, "test", receiver.formatted(timeoutExpression))
-        .outputs("result");
+    String receiver =
+        "open('result', 'wb').write(freezeframe.connect().receive(%s).payload)"
+            .formatted(timeoutExpression);
+    return probe.addPythonTask(workflow, "test", receiver).outputs("result");
   }
 
   private static String createSendCommand(String payload) {

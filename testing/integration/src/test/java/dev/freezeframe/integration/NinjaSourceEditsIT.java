@@ -371,6 +371,18 @@ class NinjaSourceEditsIT {
   }
 
   @Test
+  void unchangedDirectoryInputKeepsTheEditOfADeclaredOutput() throws IOException {
+    project.writeFile("parts/first", "1");
+    project.writeManifest("build ../config: sh ../parts\n  c = cat ../parts/first > ../config\n");
+    project.buildTargets();
+    Path config = project.writeFile("config", "edited");
+
+    expectConflict(config);
+
+    assertThat(config).hasContent("edited");
+  }
+
+  @Test
   void declaredOutputThatMayBeOfAnotherBranchIsNeverUsed() throws IOException {
     Path config = writeOutputOfAnotherBranch();
 
