@@ -497,7 +497,9 @@ class DisturbedAttemptIT {
 
   @Test
   void receiverWhoseSleepAPauseHasShortenedKeepsNoTimeout() throws InterruptedException {
-    TestRun run = pauseSleepingReceiver("./usleep 8000");
+    TestRun run =
+        pauseSleepingReceiver(
+            "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then ./usleep 8000 & echo >>$PROBE/ready; wait; fi; python3 receiver.py");
     probe.waitForLines("called", 1);
 
     probe.openGate("end");
@@ -510,7 +512,7 @@ class DisturbedAttemptIT {
   void receiverThatGetsItsMessageAfterAShortenedSleepIsNotRerun() throws InterruptedException {
     probe.openGate("end");
 
-    pauseSleepingReceiver("sleep 8").waitUntilSucceeded();
+    pauseSleepingReceiver("python3 receiver.py --sleep").waitUntilSucceeded();
 
     assertThat(probe.listStartedAttempts("test")).containsExactly(1);
   }
@@ -519,20 +521,23 @@ class DisturbedAttemptIT {
    * Pauses a receiver during its sleep. Its first attempt then times out unless the gate {@code
    * end} was open, at which the sender sends. It has a line in {@code called} once that is decided.
    */
-  private TestRun pauseSleepingReceiver(String sleepCommand) throws InterruptedException {
+  private TestRun pauseSleepingReceiver(String script) throws InterruptedException {
     String send =
         "python3 -c \"import freezeframe; freezeframe.connect().send('test', b'complete')\"";
     workflow.addTask("sender", probe.createCommand("wait_for_gate end; " + send)).sendsTo("test");
     workflow.writeSource(
         "receiver.py",
         """
-        import freezeframe, os
+        import freezeframe, os, sys, time
         probe = os.environ["PROBE"]
         is_message_due = os.path.exists(probe + "/end.gate")
         task = freezeframe.connect()
         if os.environ["FREEZEFRAME_ATTEMPT"] != "1":
             print(file=open(probe + "/called", "a"), flush=True)
             is_message_due = True
+        elif "--sleep" in sys.argv:
+            print(file=open(probe + "/ready", "a"), flush=True)
+            time.sleep(8)
         try:
             result = task.receive(600 if is_message_due else 0.1).payload
         except TimeoutError:
@@ -540,11 +545,7 @@ class DisturbedAttemptIT {
         print(file=open(probe + "/called", "a"), flush=True)
         open("result", "wb").write(result)
         """);
-    String script =
-        "if [ $FREEZEFRAME_ATTEMPT = 1 ]; then %s & echo >>$PROBE/ready; wait; fi; python3 receiver.py";
-    addTaskWithUsleep("test", script.formatted(sleepCommand))
-        .inputs("receiver.py")
-        .outputs("result");
+    addTaskWithUsleep("test", script).inputs("receiver.py").outputs("result");
     TestRun run = workflow.submit();
     probe.waitForLines("ready", 1);
     holdPause(run, Duration.ofSeconds(4));
