@@ -24,4 +24,6 @@ The same comparison with 7470296d, and with `freezeframe ninja` on 1,000 generat
 | With nothing to do, in s | 0.30 (0.30-0.32) | 0.31 (0.31-0.32) |
 | CPU time of all of it, in s | 256 (248-257) | 314 (313-315) |
 
+From 73938d50 to d67c78b5, the freeze's p50 went from 38.2 to 36.8 ms and its p99 from 64.7 to 63.5 ms, which is no measurable change.
+
 Not measured: separate machines, and large artifacts (now copied, hashed with SHA-256 and replicated after the command).
