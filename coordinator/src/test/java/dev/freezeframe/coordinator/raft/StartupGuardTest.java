@@ -152,9 +152,10 @@ final class StartupGuardTest {
       LogStorage logStorage = storage.createLogStorage("", RaftNodeOptions.createRaftOptions());
       Field logField = ReplicaStorage.class.getDeclaredField("log");
       logField.setAccessible(true);
+      var leaderState = leader.state;
       // An entry that is not applied stays in memory, so the heartbeats after it read no log.
-      synchronized (leader.state) {
-        leader.replica.proposeEntry(leader.state.leadingTerm.orElseThrow(), new byte[] {'x'});
+      synchronized (leaderState) {
+        leader.replica.proposeEntry(leaderState.leadingTerm.orElseThrow(), new byte[] {'x'});
         waitUntil(
             () -> followers.stream().allMatch(member -> member.state.getEntries().contains("x")));
         synchronized (logField.get(storage)) {
