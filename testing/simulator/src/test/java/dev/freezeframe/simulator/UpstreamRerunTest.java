@@ -550,6 +550,16 @@ final class UpstreamRerunTest {
 
   @Test
   void receiverOutlastsASaveOnAWorkerThatReachesOnlyTheLeader() {
+    assertReceiverOutlastsAPartitionedSave(4200, Duration.ofSeconds(4));
+  }
+
+  @Test
+  @KnownIssue("stalled-input-holder-expires-receive-timeout")
+  void shortReceiveOutlastsASaveOnAWorkerThatReachesOnlyTheLeader() {
+    assertReceiverOutlastsAPartitionedSave(3300, Duration.ofSeconds(3));
+  }
+
+  private void assertReceiverOutlastsAPartitionedSave(long timeoutMs, Duration partitionLength) {
     scenario.addTask(computeFor(1));
     // The label keeps the sender from starting early beside its dependency.
     scenario
@@ -558,14 +568,14 @@ final class UpstreamRerunTest {
         .addReceivers(2)
         .getRequirementsBuilder()
         .putLabels(SimulatedWorker.ID_LABEL, "worker-3");
-    scenario.addTask(CONNECT, new Instruction.Call(createReceive(4200)));
+    scenario.addTask(CONNECT, new Instruction.Call(createReceive(timeoutMs)));
     scenario.startRun();
 
     String isolatedId = scenario.getWorkerOf(0).getId();
     scenario.simulation.getWorkers().stream()
         .filter(worker -> !worker.getId().equals(isolatedId))
         .forEach(worker -> scenario.simulation.network.blockFrames(isolatedId, worker.getId()));
-    scenario.simulation.runFor(Duration.ofSeconds(4));
+    scenario.simulation.runFor(partitionLength);
     assertThat(scenario.getTask(2).getCurrent().getHasExpiredWait()).isFalse();
     scenario.simulation.network.removeFaults();
 
