@@ -6,5 +6,5 @@
 - **Fix:** `UnconfirmedPolls` records each sender that was held for over 1 s before an empty poll. Only a message of that sender, or the end of its channel, clears the entry.
 - **Tests:** `UnreachableSenderTest#pollStaysUnconfirmedUntilTheHeldSenderHasDelivered`, `UpstreamRerunTest#pollerThatGivesUpOnOneSenderRunsAgainDespiteAMessageOfAnother`.
   The simulator took the flag from the product. It now derives from the task's calls and the network whether an attempt may run again, and whether it must.
-- **Cost:** A poller runs again if it ends while a sender that was held is still idle. The leader does not say which sender it holds, so its holds count for all.
-- **Not covered:** [poller-gives-up-and-later-receives](poller-gives-up-and-later-receives.md)
+- **Cost:** A poller runs again if it ends while a sender that was held is still idle.
+- **Not covered:** [A hold by the leader of a sender that has a worker](coordinator-restart-reruns-poller.md), and [poller-gives-up-and-later-receives](poller-gives-up-and-later-receives.md)

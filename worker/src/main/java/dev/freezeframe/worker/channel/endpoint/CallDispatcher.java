@@ -103,6 +103,9 @@ final class CallDispatcher {
   /** The value of {@link #frozenSenderTime} at the last message or confirmed timeout. */
   private long confirmedHeldNanos;
 
+  /** The nearest sender's distance in the current hold. Own notices return with at least 2 more. */
+  private int minHoldDistance = Integer.MAX_VALUE;
+
   private Runnable receiveTimeoutListener = () -> {};
   private boolean discarding;
   private boolean postponing;
@@ -174,18 +177,21 @@ final class CallDispatcher {
 
   private void updateHoldSampling() {
     if (hasConfirmedTimeout && gateState == GateState.OPEN && !gate.stepping() && isSenderHeld()) {
+      minHoldDistance =
+          Math.min(minHoldDistance, findNearestSenderDistance().orElse(minHoldDistance));
       inbox.getUnconfirmedPolls().startSampling(reachability::isUnreachable, this::listHeldSenders);
     } else {
+      minHoldDistance = Integer.MAX_VALUE;
       inbox.getUnconfirmedPolls().stopSampling();
     }
   }
 
-  /** The leader does not say which sender {@link #upstreamDelayed} holds. */
+  /** The leader does not say which sender it holds, so that counts for those without a worker. */
   private List<Integer> listHeldSenders() {
     return inbox.listOpenSenders(
         puller ->
-            upstreamDelayed
-                || inbox.getFrozenSenders().isFrozen(puller)
+            (upstreamDelayed && puller.isSenderUnassigned())
+                || inbox.getFrozenSenders().isFrozenWithin(puller, minHoldDistance + 1L)
                 || reachability.isUnreachable(puller));
   }
 

@@ -36,8 +36,8 @@ final class FrozenSenders {
     return unansweredProbeCounts.isEmpty();
   }
 
-  boolean isFrozen(LogPuller puller) {
-    return distances.containsKey(puller);
+  boolean isFrozenWithin(LogPuller puller, long maxDistance) {
+    return distances.containsKey(puller) && distances.get(puller) <= maxDistance;
   }
 
   void setGateOpen(boolean open) {

@@ -277,6 +277,48 @@ class UnreachableSenderTest {
     assertThat(collector.endpoint.hasUnconfirmedTimeout()).isFalse();
   }
 
+  @Test
+  void holdOfTheLeaderDoesNotCountForAnIdleSenderThatHasAWorker() {
+    var collector = new FakeTask(cluster, 3, 1, List.of(4, 5), List.of());
+    collector.setLiveSource(new FakeTask(cluster, 4, 1, List.of(), List.of(3)));
+    collector.call(createReceive(Duration.ZERO));
+    cluster.runPendingEvents();
+    assertThat(collector.replies.remove()).isEqualTo(Reply.Status.TIMEOUT);
+    collector.endpoint.setUpstreamDelayed(true);
+    advanceTime(TIMEOUT);
+    assertThat(collector.receiveNow()).isEqualTo(Reply.Status.TIMEOUT);
+    collector.endpoint.setUpstreamDelayed(false);
+
+    var lateSender = new FakeTask(cluster, 5, 1, List.of(), List.of(3));
+    collector.setLiveSource(lateSender);
+    lateSender.send(3, "row");
+
+    assertThat(collector.receiveAvailable()).containsExactly("row");
+    assertThat(collector.endpoint.hasUnconfirmedTimeout()).isFalse();
+  }
+
+  @Test
+  void senderThatOnlyRelaysThePollersOwnNoticeNeedsNoConfirmation() {
+    var collector = new FakeTask(cluster, 3, 1, List.of(4, 5), List.of(4));
+    var cyclePeer = new FakeTask(cluster, 4, 1, List.of(3), List.of(3));
+    var heldSender = new FakeTask(cluster, 5, 1, List.of(), List.of(3));
+    List.of(cyclePeer, heldSender).forEach(collector::setLiveSource);
+    cyclePeer.setLiveSource(collector);
+    collector.call(createReceive(Duration.ZERO));
+    cluster.runPendingEvents();
+    assertThat(collector.replies.remove()).isEqualTo(Reply.Status.TIMEOUT);
+    heldSender.freeze(new Epoch(1));
+    advanceTime(TIMEOUT);
+    assertThat(collector.receiveNow()).isEqualTo(Reply.Status.TIMEOUT);
+
+    heldSender.resume(new Epoch(1));
+    advanceTime(TIMEOUT);
+    heldSender.send(3, "row");
+
+    assertThat(collector.receiveAvailable()).containsExactly("row");
+    assertThat(collector.endpoint.hasUnconfirmedTimeout()).isFalse();
+  }
+
   /** A command is killed only when none of its calls is held. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
