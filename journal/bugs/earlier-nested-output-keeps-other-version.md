@@ -1,10 +1,10 @@
-# A nested make kept what an earlier command had built with another version of a program
+# A nested make keeps what an earlier command has built with another version of a program (open)
 
-- **Found by** a model, by reading the code. It remained of [nested-make-keeps-mixed-versions](nested-make-keeps-mixed-versions.md).
-- **How it showed:** One target is built, and a worker gets a new version of a program that only nested makes start. The next command named the program, ran the edges again, and succeeded with outputs of both versions.
-- **Cause:** Only the files of the mixed run were withheld. The `make` of the earlier edge found its published targets up to date.
-- **Fix:** The record of an edge that starts `make` or `ninja` lists what its executions have written. After a mix, later tasks see those files as dated in 1980 until they are written again.
-- **Failed attempt:** Advancing what the edge had read [started maintainer rules](upgrade-makes-nested-make-regenerate.md), and missed [two](build-always-keeps-object-of-old-version.md) [cases](extracted-project-keeps-object-of-old-version.md).
-- **Test:** `ToolchainIT#nestedMakeRebuildsTheOutputsOfAnEarlierCommandWithOneVersion`.
-- **Cost:** Those nested builds start from scratch.
-- **Limit:** If one of those files among the sources has been edited, none is backdated, since any rule might overwrite the edit. The command then names the mix, but the old outputs stay.
+- **Found by** a model, by reading the code. It remains of [nested-make-keeps-mixed-versions](nested-make-keeps-mixed-versions.md).
+- **How it shows:** One target is built, and a worker gets a new version of a program that only nested makes start. The next command names the program, runs the edges again, and succeeds with outputs of both versions.
+- **Cause:** Only the files of the mixed run are withheld. The `make` of the earlier edge finds its published targets up to date, as it does under `ninja`.
+- **First failed attempt:** Later tasks saw what the edge had read as newer than its outputs. That [started maintainer rules](upgrade-makes-nested-make-regenerate.md), and missed a build that [always runs](build-always-keeps-object-of-old-version.md) or is [extracted](extracted-project-keeps-object-of-old-version.md).
+- **Second failed attempt:** Later tasks saw all outputs of the edge's executions as old. That removed every mix, but also outdated the stamps of rules that must run once, and [patched a source twice](upgrade-repeats-patch-of-nested-make.md).
+  The observations of an edge do not tell which of its files the program has written. Both attempts were undone.
+- **Fix left to try:** Fail the command, and name the nested build to clean.
+- **Test:** `ToolchainIT#nestedMakeRebuildsTheOutputsOfAnEarlierCommandWithOneVersion`, expected to fail.

@@ -1,7 +1,7 @@
 # An upgrade made a nested make start a maintainer rule
 
-- **Found by** a model tester, in the first fix of [earlier-nested-output-keeps-other-version](earlier-nested-output-keeps-other-version.md).
+- **Found by** a model tester, in the first attempt at [earlier-nested-output-keeps-other-version](earlier-nested-output-keeps-other-version.md).
 - **How it showed:** After an upgrade of a system header, every build failed because `make` started an `automake` that was not installed.
 - **Cause:** `Makefile.am` was advanced past the published `Makefile.in`.
-- **Fix:** Mixed versions advance no file. The nested build's own outputs are backdated instead.
-- **Test:** `ToolchainIT#upgradeRebuildsOnlyTheOutputsOfANestedMakeThatAlwaysRuns`.
+- **Fix:** The attempt was undone.
+- **Test:** `ToolchainIT#upgradeRepeatsNoCompletedRuleOfANestedMake`.

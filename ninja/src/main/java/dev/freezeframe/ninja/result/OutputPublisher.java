@@ -224,13 +224,13 @@ public final class OutputPublisher {
    * Returns a test for the files that the {@link #irregularBuilds} may have read. Call it before
    * the run is recorded in {@code history}.
    */
-  public Predicate<String> selectIrregularReads(BuildHistory history) {
+  public Predicate<String> selectIrregularReads(BuildHistory history) throws IOException {
     Set<String> readPaths = new HashSet<>(execDependentPaths);
     boolean hasUnknownReads = false;
     BitSet ancestors = new BitSet();
     for (StagedResult staged : irregularBuilds) {
       staged.knownReads().forEach(read -> readPaths.add(read.getPath()));
-      if (staged.observations().isEmpty() && mayBeNestedBuild(staged.result())) {
+      if (staged.observations().isEmpty() && hasWrittenSeveralFiles(staged.result())) {
         hasUnknownReads = true;
         ancestors.or(findAncestors(staged.result()));
       }
@@ -246,6 +246,12 @@ public final class OutputPublisher {
                 .toList(),
             history,
             buildDirectory);
+    // All sources are advanced, and an edited output must stay newer than its own.
+    for (String path : published.listEarlierPaths()) {
+      if (!Path.of(path).startsWith(buildDirectory) && isEdited(path)) {
+        readPaths.add(path);
+      }
+    }
     // Any other output may be outdated, and must not seem newer than it is.
     return path ->
         readPaths.contains(path)
@@ -268,15 +274,7 @@ public final class OutputPublisher {
       staged.result().getOutputsList().forEach(output -> writtenPaths.add(resolvePath(output)));
     }
     writtenPaths.removeAll(execDependentPaths);
-    // An edit must stay newer than the source from which its file was generated.
-    Set<String> editedSources = new HashSet<>();
-    for (String path : published.listEarlierPaths()) {
-      if (!Path.of(path).startsWith(buildDirectory) && isEdited(path)) {
-        editedSources.add(path);
-      }
-    }
-    digests.advanceTimes(
-        isRead.or(editedSources::contains).and(path -> !writtenPaths.contains(path)));
+    digests.advanceTimes(isRead.and(path -> !writtenPaths.contains(path)));
     // An ancestor can write its files again with old times, which ends their advance. Only a new
     // file may become older, because no earlier output has been made from another version of it.
     Set<String> newPaths = new HashSet<>();
@@ -290,26 +288,6 @@ public final class OutputPublisher {
       }
     }
     digests.backdateTimes(newPaths::contains);
-  }
-
-  /**
-   * Makes a nested build write its earlier {@code outputPaths} again, unless one among the sources
-   * has been edited, which any of its rules might overwrite.
-   */
-  public void markOutdatedOutputs(List<String> outputPaths) throws IOException {
-    Set<String> uneditedPaths = new HashSet<>();
-    for (String path : outputPaths) {
-      if (!isEdited(path)) {
-        uneditedPaths.add(path);
-      } else if (!Path.of(path).startsWith(buildDirectory)) {
-        return;
-      }
-    }
-    // The time of a declared output can decide whether its edge may overwrite an edit.
-    boolean hasSourceOutputs =
-        outputPaths.stream().anyMatch(path -> !Path.of(path).startsWith(buildDirectory));
-    digests.backdateTimes(
-        path -> uneditedPaths.contains(path) && !(hasSourceOutputs && isDeclared(path)));
   }
 
   /** Returns whether the submitted file is not the one that an earlier run has published. */
@@ -433,7 +411,7 @@ public final class OutputPublisher {
               || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
       execDependentTasks.set(result.getTask(), dependsOnExec);
       boolean isIrregular =
-          (result.getTouchedByExec() || result.getOverridden()) && mayBeNestedBuild(result);
+          (result.getTouchedByExec() || result.getOverridden()) && mayBeNestedBuild(staged);
       // Its edge runs again, and must then find its other sources unpatched too.
       boolean changesOverride =
           !overriddenPaths.isEmpty()
@@ -480,14 +458,29 @@ public final class OutputPublisher {
     return changes;
   }
 
-  /** A compile is none: it has a depfile, and writes at most one other file. */
-  private static boolean mayBeNestedBuild(EdgeResult result) {
-    String depfile = result.getEdge().getDepfile();
-    long fileCount =
+  private static boolean hasWrittenSeveralFiles(EdgeResult result) {
+    return result.getOutputsList().stream()
+            .filter(
+                output ->
+                    output.hasFile() && !output.getPath().equals(result.getEdge().getDepfile()))
+            .count()
+        > 1;
+  }
+
+  /** A nested build with one target has looked that up. So has a compile, which has a depfile. */
+  private boolean mayBeNestedBuild(StagedResult staged) {
+    EdgeResult result = staged.result();
+    if (hasWrittenSeveralFiles(result)) {
+      return true;
+    }
+    Set<String> paths =
         result.getOutputsList().stream()
-            .filter(output -> output.hasFile() && !output.getPath().equals(depfile))
-            .count();
-    return fileCount > (depfile.isEmpty() ? 0 : 1);
+            .filter(FileEntry::hasFile)
+            .map(this::resolvePath)
+            .collect(Collectors.toSet());
+    return result.getEdge().getDepfile().isEmpty()
+        && staged.observations().orElse(List.of()).stream()
+            .anyMatch(read -> paths.contains(read.getPath()));
   }
 
   /** Returns whether {@code output} has changed an undeclared source in place. */

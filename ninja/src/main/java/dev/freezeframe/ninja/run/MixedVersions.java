@@ -26,7 +26,6 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The programs and system files of which the results of one run have read several versions. The
@@ -148,12 +147,11 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
           .ifPresent(_ -> skippedEdges.add(staged.result().getTaskName()));
     }
     observations.addAll(history.collectObservations(skippedEdges));
-    results.forEach(
-        staged -> observations.addAll(RetainedHostEntries.listEntries(staged, history)));
+
     return observations.stream().filter(observation -> isHostEntry(observation, roots)).toList();
   }
 
-  static boolean isHostEntry(Observation observation, FileView roots) {
+  private static boolean isHostEntry(Observation observation, FileView roots) {
     return observation.getKind() == Observation.Kind.ENTRY
         && observation.getType() != Observation.Type.UNKNOWN
         && observation.getType() != Observation.Type.DIRECTORY
@@ -226,7 +224,7 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
           findSkippedRecord(staged, history)
               .map(history::listObservations)
               .orElse(staged.knownReads());
-      Stream.concat(reads.stream(), RetainedHostEntries.listEntries(staged, history).stream())
+      reads.stream()
           .filter(namesByRejected::containsKey)
           .findFirst()
           .map(namesByRejected::get)

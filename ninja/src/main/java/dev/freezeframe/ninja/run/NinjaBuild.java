@@ -502,8 +502,7 @@ public final class NinjaBuild {
     DyndepFiles dyndepFiles = readFinalDyndepFiles(results);
     Set<String> revertedPaths = publisher.listRevertedPaths();
     Predicate<String> isIrregularRead = publisher.selectIrregularReads(history);
-    List<List<String>> mixedOutputPaths =
-        RetainedHostEntries.listOutputPaths(history, mixed.reasonsByTask().keySet());
+
     // The recording reads no file of the source and build directories.
     try (BackgroundTask<ByteString> historyState =
         new BackgroundTask<>(
@@ -513,15 +512,12 @@ public final class NinjaBuild {
               recordResults(results, sourceOverrides, submittedFiles, dyndepFiles, revertedPaths);
               if (!mixed.reasonsByTask().isEmpty()) {
                 ConflictRecords.invalidateEdges(graph, history, mixed.reasonsByTask());
-                RetainedHostEntries.clearEntries(graph, history, mixed.reasonsByTask().keySet());
               }
               return history.serializeState();
             })) {
       publishFiles(publisher, results, sourceOverrides);
       publisher.markIrregularFiles(isIrregularRead);
-      for (List<String> outputPaths : mixedOutputPaths) {
-        publisher.markOutdatedOutputs(outputPaths);
-      }
+
       long publicationTimeNanos = FileMetadata.getCurrentTimeNanos();
       // The next call serializes only the digests that the recording has added.
       var _ = digests.serializeState();
@@ -586,7 +582,7 @@ public final class NinjaBuild {
             results);
     ResultRecorder recorder = new ResultRecorder(graph, dyndepFiles, history, files, revertedPaths);
     Map<String, BuildHistory.NewRecord> records = recorder.createRecords(results);
-    RetainedHostEntries.addEntries(records, results, submittedFiles, graph.getBuildDirectory());
+
     history.removeRecords(recorder.listReplacedAbsentEdges(results, stateDirectory.getPath()));
     history.updateRecords(records, graph);
   }

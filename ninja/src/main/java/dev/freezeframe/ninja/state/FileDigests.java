@@ -180,11 +180,7 @@ public final class FileDigests implements DigestSource {
 
   /** Like {@link #advanceTimes}, but sets {@code backdated_time_ns}. */
   public void backdateTimes(Predicate<String> isSelected) {
-    assignOrderedTimes(
-        isSelected,
-        BACKDATED_TIME_NANOS,
-        (hashed, timeNanos) ->
-            hashed.clearMinModifiedTimeNs().clearAdvancedTimeNs().setBackdatedTimeNs(timeNanos));
+    assignOrderedTimes(isSelected, BACKDATED_TIME_NANOS, HashedFile.Builder::setBackdatedTimeNs);
   }
 
   private void assignOrderedTimes(

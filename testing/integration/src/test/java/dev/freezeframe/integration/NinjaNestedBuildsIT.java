@@ -2,6 +2,7 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -232,7 +233,7 @@ class NinjaNestedBuildsIT {
           c = cp -p ../source extracted; touch first
         build stamp: sh first
           c = test -z "$$SUFFIX" -a object -nt extracted || { cat extracted; printenv SUFFIX; true; } > object; $
-              test -z "$$SUFFIX" && touch stamp
+              touch second; test -z "$$SUFFIX" && touch stamp
         """);
     if (isIncremental) {
       project.buildTargets();
@@ -344,6 +345,45 @@ class NinjaNestedBuildsIT {
     project.buildTargets("always");
 
     assertThat(project.directory().resolve("generated")).hasContent("edited");
+  }
+
+  @Test
+  @KnownIssue("unobserved-single-output-make-keeps-override")
+  void nextBuildUndoesAnEditOfASingleOutputThroughExec() throws IOException {
+    project.writeManifest("build object: sh ../source\n  c = %s\n".formatted(NESTED_BUILD));
+    executeAfterTask("object", "echo experiment > object");
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("object")).hasContent("local");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void overrideOfAnUnrelatedGeneratorChangesNoRuleOfANestedBuild(String command, int exitCode)
+      throws IOException {
+    project.writeManifest(
+        """
+        build always: sh
+          c = test ../object -nt ../source || { cp ../source ../object; echo run >> runs; }
+        build table: sh
+          c = %s > table
+        """
+            .formatted(command));
+    project.buildTargets("always");
+    if (exitCode == 0) {
+      project.runScript(
+          "echo rebuilt > object; touch -d '10 seconds ago' object; echo new > source");
+    }
+    JsonNode status = project.runNinja("--detach", "--paused", "table").expectSuccess().parseJson();
+    TestRun run = new TestRun(cluster, status.path("run").asText());
+    run.runJson("restart", "table", "--env", "NAME=value");
+    run.resumeThroughApi();
+    project.runNinja("--attach", run.id()).expectExitCode(exitCode);
+
+    project.buildTargets("always");
+
+    assertThat(project.resolveOutput("runs")).hasContent(exitCode == 0 ? "run\nrun\n" : "run\n");
   }
 
   private void executeAfterTask(String task, String script) {

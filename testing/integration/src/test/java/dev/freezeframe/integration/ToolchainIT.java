@@ -26,8 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Builds on workers that find different versions of one program in their search paths. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -201,10 +199,9 @@ class ToolchainIT {
     assertThat(project.buildTargets()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nestedMakeRebuildsTheOutputsOfAnEarlierCommandWithOneVersion(boolean isIncremental)
-      throws IOException {
+  @Test
+  @KnownIssue("earlier-nested-output-keeps-other-version")
+  void nestedMakeRebuildsTheOutputsOfAnEarlierCommandWithOneVersion() throws IOException {
     NinjaProject.assumeInstalled("make");
     project.writeFile(
         "Makefile", "out%: ../Makefile\n\tsleep 1; translate > $@\nout1: ../source\n");
@@ -217,10 +214,7 @@ class ToolchainIT {
                         ::formatted)
                 .collect(Collectors.joining()));
     project.buildTargets("first");
-    if (isIncremental) {
-      project.writeFile("source", "edited");
-      project.buildTargets("first");
-    }
+
     restartWorker("worker-1", "new");
 
     project.runNinja().expectSuccess();
@@ -230,29 +224,24 @@ class ToolchainIT {
   }
 
   @Test
-  void upgradeRebuildsOnlyTheOutputsOfANestedMakeThatAlwaysRuns() throws IOException {
+  void upgradeRepeatsNoCompletedRuleOfANestedMake() throws IOException {
     NinjaProject.assumeInstalled("make");
     project.writeFile(
         "Makefile",
-        "out%: source% ../configured\n\ttranslate > $@\n../configured: ../template\n\tfalse\n");
-    project.runScript("mkdir .git; touch configured template");
-    project.writeManifest(
-        """
-        build extracted: sh
-          c = touch ../configured source0 source1 extracted
-        build always: sh extracted
-          c = make -s -f ../Makefile out0 out1
-        """);
+        "out0: patched\n\ttranslate > $@\npatched: ../Makefile\n\techo 1 >> ../source; touch $@\n");
+    project.runScript("mkdir .git; echo 0 > source");
+    project.writeManifest("build always: sh\n  c = make -s -f ../Makefile\n");
     project.buildTargets();
     Files.writeString(toolDirectory.resolve("old/translate"), "#!/bin/sh\necho new\n");
     Files.delete(project.resolveOutput("out0"));
 
     project.buildTargets();
 
-    assertThat(project.resolveOutput("out1")).hasContent("new");
+    assertThat(project.directory().resolve("source")).hasContent("0\n1\n");
   }
 
   @Test
+  @KnownIssue("incremental-nested-make-mixes-versions")
   void incrementalNestedMakeUsesOneVersionOfAProgram() throws IOException {
     NinjaProject.assumeInstalled("make");
     project.writeFile("Makefile", "out%: ../source%\n\ttranslate > $@\n");
