@@ -4,4 +4,4 @@
 - **How it shows:** `exec` changes the only output of an edge that runs `make`, or an attempt with an override writes it and has unknown reads. The next build reruns the edge, and `make` keeps the file.
 - **Cause:** Without its reads, such an attempt looks like any generator.
 - **Failed attempt:** Advancing all sources for it [broke unrelated nested builds](failed-generator-override-makes-nested-make-regenerate.md), and was undone.
-- **Test:** `NinjaNestedBuildsIT#nextBuildUndoesAnEditOfASingleOutputThroughExec`, expected to fail.
+- **Tests:** `NinjaNestedBuildsIT#nextBuildUndoesAnEditOfASingleOutputThroughExec` and `#nextBuildUndoesAFailedOverrideOfASingleOutput`, expected to fail.

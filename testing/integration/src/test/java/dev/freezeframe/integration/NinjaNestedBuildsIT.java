@@ -227,14 +227,27 @@ class NinjaNestedBuildsIT {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nextBuildUndoesAFailedOverrideOfExtractedSources(boolean isIncremental) throws IOException {
+    checkFailedOverrideIsUndone(isIncremental, "touch second;");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownIssue("unobserved-single-output-make-keeps-override")
+  void nextBuildUndoesAFailedOverrideOfASingleOutput(boolean isIncremental) throws IOException {
+    checkFailedOverrideIsUndone(isIncremental, "");
+  }
+
+  private void checkFailedOverrideIsUndone(boolean isIncremental, String extraCommand)
+      throws IOException {
     project.writeManifest(
         """
         build first: sh
           c = cp -p ../source extracted; touch first
         build stamp: sh first
           c = test -z "$$SUFFIX" -a object -nt extracted || { cat extracted; printenv SUFFIX; true; } > object; $
-              touch second; test -z "$$SUFFIX" && touch stamp
-        """);
+              %s test -z "$$SUFFIX" && touch stamp
+        """
+            .formatted(extraCommand));
     if (isIncremental) {
       project.buildTargets();
       project.runScript("rm build/stamp");
