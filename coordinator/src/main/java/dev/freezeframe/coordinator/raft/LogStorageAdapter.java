@@ -8,11 +8,8 @@ import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Presents a {@link SegmentedLog} to SOFAJRaft, which expects result codes instead of exceptions.
  */
 final class LogStorageAdapter implements LogStorage {
-  private static final Duration STALLED_READ_TIMEOUT = Duration.ofSeconds(2);
-
-  private final Map<Thread, Long> readStartNanos = new ConcurrentHashMap<>();
+  private final StallDetector stallDetector = new StallDetector();
   private final SegmentedLog log;
   private final Consumer<Throwable> failureHandler;
 
@@ -34,11 +29,8 @@ final class LogStorageAdapter implements LogStorage {
     this.failureHandler = failureHandler;
   }
 
-  /** Returns whether a read in progress has exceeded {@link #STALLED_READ_TIMEOUT}. */
   boolean hasStalledRead() {
-    long nowNanos = System.nanoTime();
-    return readStartNanos.values().stream()
-        .anyMatch(startNanos -> nowNanos - startNanos > STALLED_READ_TIMEOUT.toNanos());
+    return stallDetector.hasStalledOperation();
   }
 
   @Override
@@ -71,14 +63,14 @@ final class LogStorageAdapter implements LogStorage {
 
   @Override
   public @Nullable LogEntry getEntry(long index) {
-    readStartNanos.put(Thread.currentThread(), System.nanoTime());
+    stallDetector.startOperation();
     try {
       return log.readEntry(index).orElse(null);
     } catch (IOException e) {
       failureHandler.accept(e);
       throw new UncheckedIOException(e);
     } finally {
-      readStartNanos.remove(Thread.currentThread());
+      stallDetector.finishOperation();
     }
   }
 

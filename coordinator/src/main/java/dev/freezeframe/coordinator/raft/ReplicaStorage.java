@@ -76,8 +76,8 @@ final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     return log.getLastIndex();
   }
 
-  boolean hasStalledRead() {
-    return logAdapter.hasStalledRead();
+  boolean isStalled() {
+    return logAdapter.hasStalledRead() || votes.hasStalledWrite();
   }
 
   VerifiedSnapshotStorage getSnapshots() {

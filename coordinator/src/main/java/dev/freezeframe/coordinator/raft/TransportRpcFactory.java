@@ -83,9 +83,9 @@ public final class TransportRpcFactory implements RaftRpcFactory {
           && !nodeOptions.getVoteFilter().allowsCandidate(vote)) {
         throw new RemotingException("this replica has not caught up since it started");
       }
-      // The read may hold the node's lock, so the leader can neither serve nor step down.
-      if (request instanceof AppendEntriesRequest && nodeOptions.getStorage().hasStalledRead()) {
-        throw new RemotingException("a read of this replica's log is stalled");
+      // The operation may hold the node's lock, so the leader can neither serve nor step down.
+      if (request instanceof AppendEntriesRequest && nodeOptions.getStorage().isStalled()) {
+        throw new RemotingException("a log read or vote write of this replica is stalled");
       }
       var _ =
           nodeOptions

@@ -19,6 +19,7 @@ final class VoteStore implements RaftMetaStorage {
   /** A vote that no candidate matches. */
   private static final PeerId ABSTENTION = new PeerId("abstention", 0);
 
+  private final StallDetector stallDetector = new StallDetector();
   private final Path file;
   private final String clusterId;
   private final Consumer<Throwable> failureHandler;
@@ -39,6 +40,10 @@ final class VoteStore implements RaftMetaStorage {
   /** Enters {@code newTerm} without being able to vote in it. */
   void abstainInTerm(long newTerm) throws IOException {
     writeFile(newTerm, ABSTENTION);
+  }
+
+  boolean hasStalledWrite() {
+    return stallDetector.hasStalledOperation();
   }
 
   @Override
@@ -71,12 +76,15 @@ final class VoteStore implements RaftMetaStorage {
 
   @Override
   public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
+    stallDetector.startOperation();
     try {
       writeFile(newTerm, candidate);
       return true;
     } catch (IOException e) {
       failureHandler.accept(new IOException("cannot write " + file + ": " + e.getMessage(), e));
       return false;
+    } finally {
+      stallDetector.finishOperation();
     }
   }
 
