@@ -66,6 +66,8 @@ A model reviewer that had not written them read the changes since d67c78b5, and 
 | `DisturbedAttemptIT#watchdogWhoseSleep...` | The old test required a rerun, which an extended `sleep` does not need. It keeps its assertion with `usleep`, and `#pauseDoesNotShortenTheSleepOfAWatchdog` covers `sleep`. |
 | `DisturbedAttemptIT#receiverWhoseSleepAPauseHasShortenedKeepsNoTimeout` | The same reason and the same assertion. It now passes by the rule for tasks that may precede a receiver, and no longer needs the rule for a later `receive` that times out. |
 | `UpstreamRerunTest#receiverOutlastsASaveOnAWorkerThatReachesOnlyTheLeader` | Looser: its timeout rose from 3.3 to 4.2 s when the detection became slower. The old values fail, and are back as a known issue. |
+| `NinjaNestedBuildsIT#nextBuildUndoesAFailedOverrideOfExtractedSources` | Its edge now writes a second file, since a fix was partly undone. The original case remains as a known issue. |
+| The nested builds of `ToolchainIT` | Their fix was undone. Two tests are now known issues with the same assertions. An incremental variant and `#upgradeRebuildsOnlyTheOutputsOfANestedMakeThatAlwaysRuns`, which those issues cover, are removed. |
 | Former known issues in `AttachedDebuggerIT`, `CompletedCallIT`, `DisturbedAttemptIT`, `NinjaNestedBuildsIT`, `NinjaSourceEditsIT`, `OverdueCommitIT`, `ToolchainIT` | Apart from that watchdog, their scenarios, limits and assertions are unchanged. |
 | `ActionCacheIT`, `RootObservationTest`, `UnreachableSenderTest`, `UpstreamRerunTest`, the other edits of `NinjaNestedBuildsIT` and `AttachedDebuggerIT` | More cases or assertions, or extracted methods |
 | `ImportRulesTest` | Looser by one package, on purpose: the worker parses dyndep files with `ninja.manifest`, as the coordinator does. The old rule would need a second parser. |
