@@ -26,4 +26,21 @@ The same comparison with 7470296d, and with `freezeframe ninja` on 1,000 generat
 
 From 73938d50 to d67c78b5, the freeze's p50 went from 38.2 to 36.8 ms and its p99 from 64.7 to 63.5 ms, which is no measurable change.
 
-Not measured: separate machines, and large artifacts (now copied, hashed with SHA-256 and replicated after the command).
+With c0c28d9a, 60 pauses, and a chain of four tasks that pass on three files of 1 GB, which are now copied, hashed with SHA-256 and replicated after the command:
+
+| Figure | 897d5b6f | c0c28d9a |
+| --- | --- | --- |
+| Freeze, p50 in ms | 19.0 (17.6-19.2) | 41.5 (39.1-49.5) |
+| Freeze, maximum in ms | 38.0 (37.7-47.0) | 94.4 (86.0-99.2) |
+| The chain in s | 10.3 (9.9-18.5) | 14.3 (13.2-17.7) |
+| CPU time of all of it, in s | 136 (135-159) | 192 (185-214) |
+
+The first run of each commit was the slowest, so the chain's ranges overlap.
+
+Single observations on a loaded machine, against d67c78b5:
+
+- With `--sandbox none`, the sync before each save took 200 small tasks from 2.8-4.0 s to 5.1-6.3 s.
+- An unobservable edge that reads a host file of 8 GiB now hashes it, and took 26 s instead of 2 s.
+- A pause during an unprivileged rename of 15,000 files froze after about 3 s instead of 0.1 s.
+
+Not measured: separate machines.

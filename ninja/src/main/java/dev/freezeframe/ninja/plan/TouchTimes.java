@@ -113,7 +113,7 @@ public final class TouchTimes {
     long timeNanos = Long.MIN_VALUE;
     for (String path : paths) {
       Path file = graph.getBuildDirectory().resolve(path);
-      if (Files.isRegularFile(file)) {
+      if (Files.exists(file)) {
         timeNanos = Math.max(timeNanos, Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS));
       }
     }

@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -147,18 +148,27 @@ record DeclaredChanges(
               ? alias.filter(phony -> phony.listPrerequisites().isEmpty()).isPresent()
               : entry.get().getModifiedTimeNs() > outputTimeNanos
                   && !digests.hasAdvancedTime(entry.get())
-                  && !recorded.contains(observeContent(entry.get())))) {
+                  && !hasRecordedContent(entry.get(), recorded))) {
         return true;
       }
     }
     return false;
   }
 
-  private Observation observeContent(FileEntry input) throws IOException {
-    return Observations.observePath(
-        submitted,
-        input.getPath(),
-        input.hasDirectory() ? Observation.Kind.LISTING : Observation.Kind.ENTRY);
+  private boolean hasRecordedContent(FileEntry input, Set<Observation> recorded)
+      throws IOException {
+    String path = input.getPath();
+    if (!input.hasDirectory()) {
+      return recorded.contains(Observations.observePath(submitted, path, Observation.Kind.ENTRY));
+    }
+    List<Observation> readsBelow =
+        recorded.stream()
+            .filter(read -> Path.of(read.getPath()).startsWith(path))
+            // An edit of an output in that directory is no change of the input.
+            .filter(read -> !graph.isGenerated(graph.unifyPath(read.getPath())))
+            .toList();
+    return recorded.contains(Observations.observePath(submitted, path, Observation.Kind.LISTING))
+        && Observations.findDifference(readsBelow, submitted).isEmpty();
   }
 
   private static boolean hasOtherCommand(BuildEdge edge, StagedResult staged, EdgeRecord record) {

@@ -237,12 +237,14 @@ public final class SourceGuard {
   private boolean hasReadRecordedFiles(StagedResult staged, EdgeRecord record, FileEntry output) {
     Set<Observation> recorded =
         new HashSet<>(record.hasObservations() ? history.listObservations(record) : List.of());
+    Set<String> recordedPaths =
+        recorded.stream().map(Observation::getPath).collect(Collectors.toSet());
     return staged.observations().orElse(List.of()).stream()
+        .filter(read -> !read.getPath().equals(output.getPath()))
+        // A temporary file has another name in each execution.
         .filter(
             read ->
-                read.getType() == Observation.Type.FILE
-                    || read.getType() == Observation.Type.EXECUTABLE)
-        .filter(read -> !read.getPath().equals(output.getPath()))
+                read.getType() != Observation.Type.ABSENT || recordedPaths.contains(read.getPath()))
         .allMatch(recorded::contains);
   }
 

@@ -125,7 +125,10 @@ final class SummaryBuilder {
       observePath(graph.getLogFile().toString(), Observation.Kind.ENTRY);
     }
     for (String source : touchTimes.listSources(sourceWriters)) {
-      observePath(source, Observation.Kind.TIMESTAMP);
+      observePath(source, Observation.Kind.ENTRY, Observation.Kind.TIMESTAMP);
+      if (observations.getLast().getType() == Observation.Type.DIRECTORY) {
+        return false;
+      }
     }
     observations.addAll(history.collectObservations(namesWithoutSubstitutes));
     return true;

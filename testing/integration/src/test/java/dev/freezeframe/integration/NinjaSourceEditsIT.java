@@ -382,6 +382,56 @@ class NinjaSourceEditsIT {
     assertThat(config).hasContent("edited");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"../config", "stamp"})
+  void touchedDirectoryInputRestoresAFile(String output) throws IOException {
+    project.writeFile("parts/first", "main");
+    project.writeManifest(
+        "build %1$s: sh ../parts\n  c = cat ../parts/* > ../config && touch %1$s\n"
+            .formatted(output));
+    project.buildTargets();
+    Path config = project.writeFile("config", "feature");
+    project.runScript("until [ parts -nt config ]; do touch parts; done");
+
+    project.buildTargets();
+
+    assertThat(config).hasContent("main");
+  }
+
+  @Test
+  void changedFileOfADirectoryInputRepeatsAllPatches() throws IOException {
+    project.writeFile("patches/first", "s/a/A/");
+    project.writeFile("patches/second", "s/b/B/");
+    Path first = project.writeFile("first", "a");
+    Path second = project.writeFile("second", "b");
+    project.writeManifest(
+        """
+        build stamp: sh ../patches
+          c = for name in first second; do sed -i -f ../patches/$$name ../$$name; done; touch stamp
+        """);
+    project.buildTargets();
+    project.runScript(
+        "rm patches/first; echo s/a/X/ > patches/first; echo -n a > first; echo -n b > second");
+
+    project.buildTargets();
+
+    assertThat(first).hasContent("X");
+    assertThat(second).hasContent("B");
+  }
+
+  @Test
+  void declaredOutputIsNotUsedAfterAListingHasChanged() throws IOException {
+    project.writeFile("parts/first", "");
+    project.writeManifest("build ../config: sh\n  c = ls ../parts > ../config\n");
+    project.buildTargets();
+    Path config = project.writeFile("config", "of another build directory");
+    project.writeFile("parts/second", "");
+
+    expectConflict(config);
+
+    expectConflict(config);
+  }
+
   @Test
   void declaredOutputThatMayBeOfAnotherBranchIsNeverUsed() throws IOException {
     Path config = writeOutputOfAnotherBranch();
