@@ -137,6 +137,19 @@ class BlobStoreDiskFaultIT {
     assertThat(store.verifyBlob(digest)).isTrue();
   }
 
+  @Test
+  void pinSucceedsAfterANewDirectoryIsSyncedDuringTheFault() throws IOException {
+    disk.failWriteback();
+    Files.createDirectory(disk.getMountPoint().resolve("directory"));
+    disk.dropCachedPages();
+    disk.restoreWriteback();
+
+    Digest digest = pinContent("later", createContent(SMALL_BYTES));
+
+    reopenWithoutCache();
+    assertThat(store.verifyBlob(digest)).isTrue();
+  }
+
   /** Without free space, the start cannot replace the log with a synced one. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -42,9 +42,25 @@ final class FaultyDisk implements AutoCloseable {
     return mountPoint;
   }
 
-  /** Fails the write-back of every block that is free now. */
+  /**
+   * Fails the write-back of file data to blocks that are free now.
+   *
+   * <p>A failed write of a directory block would abort the journal. So 128 isolated blocks of the
+   * first block group are written and then freed, which keeps their backing. They are the best fit
+   * for new directory blocks, whereas files get longer extents or blocks of the second group.
+   */
   void failWriteback() {
-    expectSuccess("sync -f \"$1\"; fstrim \"$1\"; cat /dev/zero > \"$0/filler\" || true");
+    expectSuccess(
+        """
+        cd "$(mktemp -d "$1/lost+found/XXXXXX")"
+        mkdir $(seq 256)
+        sync -f "$1"
+        fstrim "$1"
+        rmdir $(seq 1 2 256)
+        # The first sync frees the blocks. The second writes the directories created until then.
+        sync -f "$1"; sync -f "$1"
+        cat /dev/zero > "$0/filler" || true
+        """);
   }
 
   void restoreWriteback() throws IOException {
