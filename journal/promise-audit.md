@@ -68,6 +68,7 @@ A model reviewer that had not written them read the changes since d67c78b5, and 
 | `UpstreamRerunTest#receiverOutlastsASaveOnAWorkerThatReachesOnlyTheLeader` | Looser: its timeout rose from 3.3 to 4.2 s when the detection became slower. The old values fail, and are back as a known issue. |
 | `NinjaNestedBuildsIT#nextBuildUndoesAFailedOverrideOfExtractedSources` | Its edge now writes a second file, since a fix was partly undone. The original case remains as a known issue. |
 | The nested builds of `ToolchainIT` | Their fix was undone. Two tests are now known issues with the same assertions. An incremental variant and `#upgradeRebuildsOnlyTheOutputsOfANestedMakeThatAlwaysRuns`, which those issues cover, are removed. |
+| `FaultyDisk` | 128 isolated free blocks now keep their backing, so that a directory write does not abort the journal. The existing tests that assert no failed sync write 4 MB, which those cannot hold. No assertion has changed. |
 | Former known issues in `AttachedDebuggerIT`, `CompletedCallIT`, `DisturbedAttemptIT`, `NinjaNestedBuildsIT`, `NinjaSourceEditsIT`, `OverdueCommitIT`, `ToolchainIT` | Apart from that watchdog, their scenarios, limits and assertions are unchanged. |
 | `ActionCacheIT`, `RootObservationTest`, `UnreachableSenderTest`, `UpstreamRerunTest`, the other edits of `NinjaNestedBuildsIT` and `AttachedDebuggerIT` | More cases or assertions, or extracted methods |
 | `ImportRulesTest` | Looser by one package, on purpose: the worker parses dyndep files with `ninja.manifest`, as the coordinator does. The old rule would need a second parser. |
