@@ -6,9 +6,23 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 ## Could lose data or give a wrong answer
 
 - No AArch64 program has been paused.
+- A partial build of plain `ninja` probably still loses a patch if the file's creator uses `copy_if_different`.
+- CMake's `ninja -t restat` may make an edit of a declared output look like the work of `ninja`, so that it is overwritten.
+- A user's file may be recorded as a published output, and then deleted by `--rebuild`.
+- The program versions of a failed nested `make` are not compared. One stamp serves all manifests of a build directory.
+- An edge may undo an independent edge's `chmod` of a directory. A header that becomes a generated output may get no order.
+- A `receive` may time out behind a cache lookup on a silent holder, a peer's stalled disk, or another user's paused run, or with a timeout of 0 under `step`.
+- A failure that the coordinator makes final hits no failure breakpoint.
+- If the `fsync` of a pinned blob fails at one start of a worker, a second start may count it as durable before the scrubber has copied it.
 
 ## Could hang or refuse
 
 - A Ctrl-C within 5 ms of a session's first `continue` once did not pause the run.
+- `force-start` can block on a leader whose disk is stalled, and each pre-vote blocks another of its threads.
+- Failures of a sandbox's setup that are local to one worker, such as `ENOMEM`, seem to fail the task instead of moving it.
+- Any error of `syncfs`, also a refusal, counts as a failed write-back.
+- A worker that repeatedly goes silent may keep rerunning a cycle of channels.
+- At a load of 200 on 32 cores, `RandomFaultsIT` reported two reruns of tasks that had acted on a stop late, and `F2RacingClientsIT` reported held calls after elections that no fault had caused.
+  The holds were narrowed afterwards, but which one had fired is unknown.
 - Memory has no complete budget for inbound channels on a worker.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.
