@@ -77,7 +77,17 @@ public final class TouchTimes {
     // An edit that is copied or moved into place can have any modification time.
     return touchTimeNanos.isPresent()
         && Files.isRegularFile(file, NOFOLLOW_LINKS)
-        && FileStatus.readStatus(file).changeTimeNanos() < touchTimeNanos.get();
+        && (FileStatus.readStatus(file).changeTimeNanos() < touchTimeNanos.get()
+            || isReturningPatch(edge, file));
+  }
+
+  /** The checkout that brings such an edge back may write {@code file} after the edge's sources. */
+  private boolean isReturningPatch(BuildEdge edge, Path file) {
+    return history
+        .findRecord(edge.getName())
+        .filter(EdgeRecord::getWasAbsent)
+        .filter(record -> record.getRewrittenSourcesList().contains(file.toString()))
+        .isPresent();
   }
 
   /** Returns the time of the newest source, if that is newer than all outputs. */

@@ -413,10 +413,11 @@ public final class OutputPublisher {
       boolean isIrregular =
           (result.getTouchedByExec() || result.getOverridden()) && mayBeNestedBuild(staged);
       // Its edge runs again, and must then find its other sources unpatched too.
-      boolean changesOverride =
+      boolean withholdsPatches =
           !overriddenPaths.isEmpty()
               && result.getOutputsList().stream()
-                  .anyMatch(output -> overriddenPaths.contains(resolvePath(output)));
+                  .anyMatch(output -> overriddenPaths.contains(resolvePath(output)))
+              && hasOnlyPatchesAndStamp(result, overriddenPaths);
       BitSet ancestors = result.getFailed() ? findAncestors(result) : new BitSet();
       for (int index = 0; index < result.getOutputsCount(); index++) {
         FileEntry output = result.getOutputs(index);
@@ -428,7 +429,7 @@ public final class OutputPublisher {
           throw new InvalidTreeException(
               "output " + path + " is outside the source and build directories");
         }
-        if (overriddenPaths.contains(path) || (changesOverride && isSourcePatch(output))) {
+        if (overriddenPaths.contains(path) || (withholdsPatches && isSourcePatch(output))) {
           changedOverrides.add(path);
         } else if (dependsOnExec && mayChangeSource(output)) {
           execDependentPaths.add(path);
@@ -481,6 +482,25 @@ public final class OutputPublisher {
     return result.getEdge().getDepfile().isEmpty()
         && staged.observations().orElse(List.of()).stream()
             .anyMatch(read -> paths.contains(read.getPath()));
+  }
+
+  /** Any other file of {@code result} may be a marker that makes its next execution do nothing. */
+  private boolean hasOnlyPatchesAndStamp(EdgeResult result, Set<String> overriddenPaths)
+      throws IOException {
+    int stampCount = 0;
+    for (FileEntry output : result.getOutputsList()) {
+      String path = resolvePath(output);
+      if ((output.hasDirectory() && !output.getCreated())
+          || overriddenPaths.contains(path)
+          || isSourcePatch(output)) {
+        continue;
+      }
+      if (!isDeclared(path)) {
+        return false;
+      }
+      stampCount++;
+    }
+    return stampCount <= 1;
   }
 
   /** Returns whether {@code output} has changed an undeclared source in place. */

@@ -149,6 +149,11 @@ public final class BuildHistory {
   public void updateRecords(Map<String, NewRecord> newRecords, BuildGraph graph)
       throws IOException {
     records.keySet().removeIf(name -> isObsolete(name, graph) || newRecords.containsKey(name));
+    records.replaceAll(
+        (name, record) ->
+            record.getRewrittenSourcesCount() > 0 && !graph.isGenerated(name)
+                ? record.toBuilder().setWasAbsent(true).build()
+                : record);
     SortedMap<String, NewRecord> reusable = new TreeMap<>();
     newRecords.forEach(
         (name, added) -> {

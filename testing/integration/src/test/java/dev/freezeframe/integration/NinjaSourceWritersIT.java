@@ -2,6 +2,7 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
@@ -24,6 +25,14 @@ class NinjaSourceWritersIT {
       build product: sh patched ../source
         c = cp ../source product
       """;
+
+  private static final String FIX_EDGE =
+      "build patched: sh ../fix\n  c = cat ../fix >> ../source && touch patched\n";
+  private static final String OTHER_EDGE = "build other: sh\n  c = touch other\n";
+
+  /** Like Git, it writes the patch before the source. */
+  private static final String CHECKOUT_SCRIPT =
+      "until [ fix -nt build/patched ]; do touch fix; done; echo original > source";
 
   @RegisterExtension
   static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
@@ -153,24 +162,55 @@ class NinjaSourceWritersIT {
     assertThat(project.resolveOutput("table")).hasContent("ROW\nROW\nEND");
   }
 
-  @Test
-  void patchThatReturnsToTheManifestFollowsACheckoutInItsAbsence() throws IOException {
-    String edge = "build patched: sh ../fix\n  c = cat ../fix >> ../source && touch patched\n";
-    String checkout =
-        "echo patched > fix; until [ fix -nt build/patched ]; do touch fix; done; echo original > source";
-    project.writeFile("fix", "patched\n");
-    Path source = project.writeFile("source", "original\n");
-    project.writeManifest(edge);
+  @ParameterizedTest
+  @ValueSource(strings = {"other branch\n", "original\npatched\n"})
+  void patchThatReturnsToTheManifestFollowsACheckoutInItsAbsence(String otherContent)
+      throws IOException {
+    Path source = buildFixEdge();
+    project.writeFile("source", otherContent);
+    project.writeManifest(OTHER_EDGE);
     project.buildTargets();
-    project.writeFile("source", "other branch\n");
-    project.writeManifest("build other: sh\n  c = touch other\n");
-    project.buildTargets();
-    project.runScript(checkout);
-    project.writeManifest(edge);
+    project.runScript(CHECKOUT_SCRIPT);
+    project.writeManifest(FIX_EDGE);
 
     project.buildTargets();
 
     assertThat(source).hasContent("original\npatched");
+    assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("checkout-without-build-loses-patch")
+  void patchFollowsACheckoutAfterABuildWithoutWork() throws IOException {
+    project.writeManifest(OTHER_EDGE);
+    project.buildTargets();
+    Path source = buildFixEdge();
+    project.writeFile("source", "other branch\n");
+    project.writeManifest(OTHER_EDGE);
+    project.buildTargets();
+    project.runScript(CHECKOUT_SCRIPT);
+    project.writeManifest(FIX_EDGE);
+
+    project.buildTargets();
+
+    assertThat(source).hasContent("original\npatched");
+  }
+
+  @Test
+  @KnownIssue("edit-in-absence-repeats-patch")
+  void patchThatReturnsToTheManifestIsNotRepeatedAfterAnEdit() throws IOException {
+    String edge = "build patched: sh\n  c = sed -i s/1/10/ ../source && touch patched\n";
+    Path source = project.writeFile("source", "1\n");
+    project.writeManifest(edge);
+    project.buildTargets();
+    project.writeFile("source", "10\ncomment\n");
+    project.writeManifest(OTHER_EDGE);
+    project.buildTargets();
+    project.writeManifest(edge);
+
+    project.buildTargets();
+
+    assertThat(source).hasContent("10\ncomment");
   }
 
   @Test
@@ -207,6 +247,79 @@ class NinjaSourceWritersIT {
 
     assertThat(source).hasContent("10");
     assertThat(other).hasContent("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../marker", "marker"})
+  void patchWithAMarkerFileSurvivesTheReplacementOfAnotherSource(String marker) throws IOException {
+    Path other = project.writeFile("other", "1");
+    project.writeManifest(
+        """
+        build patched: sh
+          c = test -f %1$s || sed -i s/1/10/ ../source ../other; touch %1$s patched
+        """
+            .formatted(marker));
+    buildWithReplacedSource("patched");
+
+    project.buildTargets();
+
+    assertThat(other).hasContent("10");
+  }
+
+  @Test
+  @KnownIssue("replaced-source-repeats-earlier-patch")
+  void replacedSourceOfALaterEdgeRepeatsNoEarlierPatch() throws IOException {
+    Path other = project.writeFile("other", "1 2");
+    project.writeManifest(
+        """
+        build first: sh
+          c = sed -i s/1/10/ ../other && touch first
+        build second: sh first
+          c = sed -i s/2/20/ ../source ../other && touch second
+        """);
+    buildWithReplacedSource("second");
+
+    project.buildTargets();
+
+    assertThat(other).hasContent("10 20");
+  }
+
+  @Test
+  @KnownIssue("generator-override-loses-edit")
+  void overrideOfAGeneratorKeepsAnEditedFileOfANestedBuild() throws IOException {
+    project.writeFile("source", "original");
+    project.writeManifest(
+        """
+        build nested: sh
+          c = test ../generated -nt ../source || cp ../source ../generated
+        build text html: sh ../source
+          c = cat ../source | tee text > html
+        """);
+    project.buildTargets("nested");
+    Path generated = project.writeFile("generated", "edited");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "text", "--env", "NAME=value");
+    project.resumeAndAttach(run);
+
+    project.buildTargets("nested");
+
+    assertThat(generated).hasContent("edited");
+  }
+
+  private Path buildFixEdge() throws IOException {
+    project.writeFile("fix", "patched\n");
+    Path source = project.writeFile("source", "original\n");
+    project.writeManifest(FIX_EDGE);
+    project.buildTargets();
+    return source;
+  }
+
+  private void buildWithReplacedSource(String task) throws IOException {
+    Path source = project.writeFile("source", "text");
+    Path replacement = Files.writeString(cluster.createDirectory("fix").resolve("source"), "fix");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", task, "--source", source + "=" + replacement);
+    project.resumeAndAttach(run);
   }
 
   private void buildAndEditGenerator() throws IOException {
