@@ -148,27 +148,30 @@ record DeclaredChanges(
               ? alias.filter(phony -> phony.listPrerequisites().isEmpty()).isPresent()
               : entry.get().getModifiedTimeNs() > outputTimeNanos
                   && !digests.hasAdvancedTime(entry.get())
-                  && !hasRecordedContent(entry.get(), recorded))) {
+                  && !hasRecordedContent(entry.get(), record, recorded))) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean hasRecordedContent(FileEntry input, Set<Observation> recorded)
+  /** The edge's own files in a directory, and so its listing, tell nothing about that input. */
+  private boolean hasRecordedContent(FileEntry input, EdgeRecord record, Set<Observation> recorded)
       throws IOException {
     String path = input.getPath();
     if (!input.hasDirectory()) {
       return recorded.contains(Observations.observePath(submitted, path, Observation.Kind.ENTRY));
     }
-    List<Observation> readsBelow =
+    Set<String> ownPaths = Set.copyOf(record.getSourceTreeOutputsList());
+    List<Observation> fileReads =
         recorded.stream()
+            .filter(read -> read.getType() != Observation.Type.DIRECTORY)
+            .filter(read -> read.getType() != Observation.Type.ABSENT)
             .filter(read -> Path.of(read.getPath()).startsWith(path))
-            // An edit of an output in that directory is no change of the input.
             .filter(read -> !graph.isGenerated(graph.unifyPath(read.getPath())))
+            .filter(read -> !ResultRecorder.isWithinAny(read.getPath(), ownPaths))
             .toList();
-    return recorded.contains(Observations.observePath(submitted, path, Observation.Kind.LISTING))
-        && Observations.findDifference(readsBelow, submitted).isEmpty();
+    return record.hasObservations() && Observations.findDifference(fileReads, submitted).isEmpty();
   }
 
   private static boolean hasOtherCommand(BuildEdge edge, StagedResult staged, EdgeRecord record) {

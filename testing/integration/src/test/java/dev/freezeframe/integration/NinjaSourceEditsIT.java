@@ -419,6 +419,22 @@ class NinjaSourceEditsIT {
     assertThat(second).hasContent("B");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"../api/client.h", "stamp"})
+  void editOfAnOutputInAnInputDirectoryIsKept(String output) throws IOException {
+    project.writeFile("api/client.def", "1");
+    project.writeManifest(
+        "build %1$s: sh ../api\n  c = cat ../api/*.def > ../api/client.h && touch %1$s\n"
+            .formatted(output));
+    project.buildTargets();
+    project.runScript("echo edited > api/client.h");
+    Path header = project.directory().resolve("api/client.h");
+
+    expectConflict(header);
+
+    assertThat(header).hasContent("edited");
+  }
+
   @Test
   void declaredOutputIsNotUsedAfterAListingHasChanged() throws IOException {
     project.writeFile("parts/first", "");

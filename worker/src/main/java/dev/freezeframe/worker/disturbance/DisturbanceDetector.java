@@ -55,6 +55,9 @@ public final class DisturbanceDetector {
   /** A sample that would fall due within this time is taken early, so that no thaw waits for it. */
   private static final Duration MIN_EXPECTED_STOP_LENGTH = Duration.ofMillis(250);
 
+  /** What an extended sleep must leave of a {@code timeout} for the work after it. */
+  private static final Duration MIN_TIME_AFTER_EXTENDED_SLEEP = Duration.ofMinutes(1);
+
   /** A stop that has not ended. */
   private static final class Stop {
     final long startNanos = System.nanoTime();
@@ -121,8 +124,8 @@ public final class DisturbanceDetector {
   /** Whether the latest search for clock readers in a stop has found none. */
   private boolean isClockFree;
 
-  /** Whether the latest sample of a stop has found a timer that is no sleep. */
-  private boolean hasOtherTimer;
+  /** The timers that the latest sample of a stop has found. */
+  private List<Timer> sampledTimers = List.of();
 
   /** Whether a stop has extended only some of the sleeps, which may race each other. */
   private boolean hasMixedSleeps;
@@ -172,9 +175,31 @@ public final class DisturbanceDetector {
         currentStop.stream()
             .filter(
                 _ ->
-                    policy.mayPrecedeReceiver() && isClockFree && !hasOtherTimer && !hasMixedSleeps)
+                    policy.mayPrecedeReceiver()
+                        && isClockFree
+                        && areOtherTimersDistant()
+                        && !hasMixedSleeps)
             .mapToLong(stop -> stop.startNanos)
             .findAny());
+  }
+
+  /** Returns whether each timer is a sleep, or a {@code timeout} that far outlasts every sleep. */
+  private boolean areOtherTimersDistant() {
+    Duration longestSleep =
+        sampledTimers.stream()
+            .filter(Timer::isSleep)
+            .map(timer -> timer.timeout().maxRemaining())
+            .max(Duration::compareTo)
+            .orElse(Duration.ZERO);
+    long nowNanos = System.nanoTime();
+    return sampledTimers.stream()
+        .filter(timer -> !timer.isSleep())
+        .allMatch(
+            timer ->
+                timer.kind() == TimerKind.EXACT
+                    && Duration.ofNanos(timer.timeout().earliestExpiryNanos() - nowNanos)
+                            .compareTo(longestSleep.plus(MIN_TIME_AFTER_EXTENDED_SLEEP))
+                        > 0);
   }
 
   private boolean countsSuspicions(boolean isLongDelay) {
@@ -221,7 +246,7 @@ public final class DisturbanceDetector {
       isClockFree = merged.clockReader().isEmpty();
     }
     if (merged.inspection().includesTimers()) {
-      hasOtherTimer = !merged.timers().stream().allMatch(Timer::isSleep);
+      sampledTimers = merged.timers();
     }
   }
 
