@@ -12,6 +12,7 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - The program versions of a failed nested `make` are not compared. One stamp serves all manifests of a build directory.
 - An edge may undo an independent edge's `chmod` of a directory. A header that becomes a generated output may get no order.
 - A `receive` may time out behind a cache lookup on a silent holder, a peer's stalled disk, or another user's paused run, or with a timeout of 0 under `step`.
+- A sender that a pause reruns probably loses to a watchdog task that has kept its progress.
 - A failure that the coordinator makes final hits no failure breakpoint.
 - If the `fsync` of a pinned blob fails at one start of a worker, a second start may count it as durable before the scrubber has copied it.
 

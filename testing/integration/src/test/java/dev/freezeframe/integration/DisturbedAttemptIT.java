@@ -398,6 +398,39 @@ class DisturbedAttemptIT {
   }
 
   @Test
+  void shortPausesKeepTheOrderOfASenderAndAReceiverThatReadsAClock() throws InterruptedException {
+    String job =
+        "%s; echo >>$PROBE/sent; sleep 12; %s"
+            .formatted(createSendCommand("truncated"), createSendCommand("complete"));
+    workflow.addTask("job", probe.createCommand(job)).sendsTo("test");
+    probe
+        .addPythonTask(
+            workflow,
+            "test",
+            """
+            task = freezeframe.connect()
+            first = task.receive()
+            print(time.time()); time.sleep(20)
+            try:
+                last = task.receive(0) or first
+            except TimeoutError:
+                last = first
+            open("result", "wb").write(last.payload)
+            """)
+        .outputs("result");
+    TestRun run = workflow.submit();
+    probe.waitForLines("sent", 1);
+
+    long endNanos = System.nanoTime() + Duration.ofSeconds(15).toNanos();
+    while (System.nanoTime() - endNanos < 0) {
+      holdPause(run, Duration.ofMillis(700));
+      Thread.sleep(Duration.ofMillis(100));
+    }
+
+    assertDeadlineIsMet(run);
+  }
+
+  @Test
   void sleepIsNotExtendedBeyondItsTimeout() throws InterruptedException {
     String script =
         """

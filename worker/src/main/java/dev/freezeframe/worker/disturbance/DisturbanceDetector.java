@@ -179,6 +179,8 @@ public final class DisturbanceDetector {
                         && isClockFree
                         && areOtherTimersDistant()
                         && !hasMixedSleeps)
+            // A short stop shortens the sleeps of other tasks without disturbing them.
+            .filter(stop -> stop.getLength().compareTo(LONG_DELAY) > 0)
             .mapToLong(stop -> stop.startNanos)
             .findAny());
   }
@@ -382,7 +384,7 @@ public final class DisturbanceDetector {
     Predicate<Timer> isLoneSleep = timer -> timer.kind() == TimerKind.LONE_SLEEP;
     // The rules for clock readers already cover their sleeps.
     boolean countsLoneSleeps =
-        isStop && isClockFree && policy.mayPrecedeReceiver() && policy.countsSuspicions();
+        isStop && isLong && isClockFree && policy.mayPrecedeReceiver() && policy.countsSuspicions();
     timers.addStoppedTime(
         findings.timers().stream()
             .filter(timer -> countsLoneSleeps || !isLoneSleep.test(timer))
