@@ -436,6 +436,24 @@ class NinjaSourceEditsIT {
   }
 
   @Test
+  void editOfADeclaredOutputThatNoBuildHasWrittenIsKept() throws IOException {
+    project.writeFile("default", "1");
+    Path config = project.writeFile("config", "1");
+    project.writeManifest(
+        """
+        build ../config: sh ../default
+          c = cmp -s ../default ../config || cp ../default ../config
+          restat = 1
+        """);
+    project.buildTargets();
+    project.writeFile("config", "edited");
+
+    expectConflict(config);
+
+    assertThat(config).hasContent("edited");
+  }
+
+  @Test
   void declaredOutputIsNotUsedAfterAListingHasChanged() throws IOException {
     project.writeFile("parts/first", "");
     project.writeManifest("build ../config: sh\n  c = ls ../parts > ../config\n");
