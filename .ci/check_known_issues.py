@@ -1,9 +1,11 @@
-"""Fails unless the README's known issues are exactly those that tests are marked with."""
+"""Fails unless the listed known issues are exactly those that tests are marked with."""
 
 import re
 import subprocess
 import sys
 from pathlib import Path
+
+LIST_PATH = Path("docs/reference/known-issues.md")
 
 
 def main() -> None:
@@ -13,11 +15,10 @@ def main() -> None:
         for source in sources
         for name in re.findall(r'@KnownIssue\("([^"]+)"\)', Path(source).read_text())
     }
-    section = Path("README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
-    listed = set(re.findall(r"^\| `([a-z0-9-]+)` \|", section, re.MULTILINE))
+    listed = set(re.findall(r"^\| `([a-z0-9-]+)` \|", LIST_PATH.read_text(), re.MULTILINE))
     if marked != listed:
         sys.exit(
-            f"known issues without an entry in README.md: {sorted(marked - listed)}; "
+            f"known issues without an entry in {LIST_PATH}: {sorted(marked - listed)}; "
             f"without a test: {sorted(listed - marked)}"
         )
 
