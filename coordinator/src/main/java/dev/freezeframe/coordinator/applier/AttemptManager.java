@@ -55,7 +55,7 @@ public final class AttemptManager {
       throw new RefusalException(
           RefusalException.Code.CONFLICT, "a dependency was superseded or the worker was lost");
     }
-    if (!cluster.isRecordBeforeVersion3()
+    if (!cluster.isRecordBefore(3)
         && mayBeReportedAsDrained(run, WorkerId.of(assigned.getWorker()))) {
       throw new RefusalException(RefusalException.Code.CONFLICT, "the worker's machine is drained");
     }
@@ -179,7 +179,7 @@ public final class AttemptManager {
   /** The drain of the producer's own machine waits for the attempt, but that of a peer does not. */
   private boolean usesDrainedPeer(Run run, int task, SavedBundle saved) {
     String producerMachine = getMachine(WorkerId.of(run.getTask(task).getCurrent().getWorker()));
-    return !cluster.isRecordBeforeVersion3()
+    return !cluster.isRecordBefore(3)
         && saved.getHoldersList().stream()
             .filter(holder -> cluster.isLive(holder) && cluster.isDrained(WorkerId.of(holder)))
             .anyMatch(holder -> !getMachine(WorkerId.of(holder)).equals(producerMachine));
@@ -287,7 +287,7 @@ public final class AttemptManager {
     if (!termination.getDiskFull() && !termination.getWorkerFailed()) {
       return true;
     }
-    if (cluster.isRecordBeforeVersion3()) {
+    if (cluster.isRecordBefore(3)) {
       return countFullDisks(state) < MAX_LOST_RETRIES;
     }
     run.setTask(task, state.toBuilder().setLostAttemptCount(state.getLostAttemptCount() + 1));

@@ -86,7 +86,7 @@ public final class BreakpointManager {
     removeBreakpoints(run, wasHit.and(Breakpoint::getOnce));
     RunHeader.Builder header = run.getHeader().toBuilder().addHits(hit);
     // The expiry of a pause would release the hit before anybody has seen it.
-    if (header.getPause().hasTtlMs() && !cluster.isRecordBeforeVersion3()) {
+    if (header.getPause().hasTtlMs() && !cluster.isRecordBefore(3)) {
       header.getPauseBuilder().clearTtlMs();
     }
     run.setHeader(header);

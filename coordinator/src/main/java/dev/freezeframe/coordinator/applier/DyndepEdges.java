@@ -22,7 +22,7 @@ final class DyndepEdges {
 
   /** Handles the dyndep files that {@code producer} has just written. */
   static void removeAfterSuccess(Run run, int producer, ClusterState cluster) {
-    if (!cluster.isRecordBeforeVersion3() && !run.getGraph().listDyndepFiles().isEmpty()) {
+    if (!cluster.isRecordBefore(3) && !run.getGraph().listDyndepFiles().isEmpty()) {
       removeEdges(
           run,
           run.getTask(producer).getCurrent().getResult().getSaved().getBundle().getEntriesList());
@@ -31,7 +31,7 @@ final class DyndepEdges {
 
   /** Handles the dyndep files that are sources. Their tasks must be among the restart's readers. */
   static void removeAfterRestart(Run run, RestartCommand restart, ClusterState cluster) {
-    if (!cluster.isRecordBeforeVersion3()) {
+    if (!cluster.isRecordBefore(3)) {
       removeEdges(run, restart.getSources().getSaved().getBundle().getEntriesList());
     }
   }

@@ -111,7 +111,7 @@ public final class EpochManager {
     boolean mayExpire =
         !run.getHeader().hasPause()
             || run.getHeader().getPause().hasTtlMs()
-            || cluster.isRecordBeforeVersion3();
+            || cluster.isRecordBefore(3);
     if (!RunStates.isPaused(run.getHeader())) {
       beginPausedEpoch(run, event.setKind(EpochEvent.Kind.PAUSE));
     }
@@ -160,8 +160,7 @@ public final class EpochManager {
   }
 
   private void restartTask(Run run, RestartCommand restart, EpochEvent.Builder event) {
-    SupersessionPlan plan =
-        RestartManager.planRestart(run, restart, cluster.isRecordBeforeVersion3());
+    SupersessionPlan plan = RestartManager.planRestart(run, restart, cluster.isRecordBefore(3));
     event
         .setKind(EpochEvent.Kind.RESTART)
         .setTask(restart.getTask())
@@ -191,7 +190,7 @@ public final class EpochManager {
               + run.getGraph().getTask(task).getName()
               + "\": it has finished, lost its worker or waits for a dependency");
     }
-    if (!live && !cluster.isRecordBeforeVersion3()) {
+    if (!live && !cluster.isRecordBefore(3)) {
       checkPoolSlots(run, task);
       checkMemory(run, task);
     }

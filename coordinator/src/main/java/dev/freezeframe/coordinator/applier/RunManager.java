@@ -141,7 +141,7 @@ public final class RunManager {
             .setFailurePolicy(created.getFailurePolicy())
             .setOrdersConflictingWrites(
                 created.getOrdersConflictingWrites() && created.getSettings().hasWorkspace())
-            .setHasReusableResults(!cluster.isRecordBeforeVersion3())
+            .setHasReusableResults(!cluster.isRecordBefore(3))
             .setConfirmsOutputs(created.getConfirmsOutputs())
             .setSubmitTimeMs(timeMs)
             .setTransitionTimeMs(timeMs);
@@ -216,7 +216,7 @@ public final class RunManager {
   }
 
   private boolean maySucceed(Run run) {
-    return !hasLostFinalOutput(run) && (cluster.isRecordBeforeVersion3() || !run.awaitsManifest());
+    return !hasLostFinalOutput(run) && (cluster.isRecordBefore(3) || !run.awaitsManifest());
   }
 
   /** Such a run goes on until a holder returns or repair reruns the producer. */
@@ -234,7 +234,7 @@ public final class RunManager {
 
   /** A later incarnation may have an empty disk, until repair has recorded its copy. */
   private boolean isUnavailable(Incarnation holder) {
-    return cluster.isRecordBeforeVersion3()
+    return cluster.isRecordBefore(3)
         ? cluster.findWorker(WorkerId.of(holder)).map(WorkerState::getFenced).orElse(true)
         : !cluster.isLive(holder);
   }

@@ -45,7 +45,7 @@ public final class StateMachine {
     }
     long result = dispatchRecord(record, timeMs);
     // In format version 1, a later RUN_STOPPED_EPOCH does this. Such a log may end before it.
-    if (batch.getFormatVersion() > 1) {
+    if (!cluster.isRecordBefore(2)) {
       if (record.hasEpochCommand()) {
         runs.stopIfStepFailed(getRun(record), timeMs);
       } else if (record.hasLeaderStarted()) {

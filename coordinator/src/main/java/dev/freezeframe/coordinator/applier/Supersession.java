@@ -79,7 +79,7 @@ public final class Supersession {
 
   /** Outdates the readers that a concurrent restart has computed from the previous graph. */
   static void countGraphChange(Run run, ClusterState cluster) {
-    if (!cluster.isRecordBeforeVersion3()) {
+    if (!cluster.isRecordBefore(3)) {
       RunHeader header = run.getHeader();
       run.setHeader(header.toBuilder().setSupersessionCount(header.getSupersessionCount() + 1));
     }
@@ -110,7 +110,7 @@ public final class Supersession {
             .toList();
     applyPlan(
         run,
-        cluster.isRecordBeforeVersion3()
+        cluster.isRecordBefore(3)
             ? planEndBeforeVersion3(run, liveTasks, cluster)
             : SupersessionPlan.forEndOfRun(run, liveTasks, cluster),
         cluster);
@@ -170,7 +170,7 @@ public final class Supersession {
         superseded.setEndedAtRunningTimeMs(nowMs);
       }
       // Replicas must agree whether they have replayed an older record or loaded its snapshot.
-      if (!cluster.isRecordBeforeVersion3()) {
+      if (!cluster.isRecordBefore(3)) {
         superseded.setSupersessionCause(cause);
       }
       next.setPhase(TaskState.Phase.PENDING)
@@ -180,7 +180,7 @@ public final class Supersession {
                   .setCreatedAtRunningTimeMs(nowMs))
           .addEarlier(superseded);
     }
-    if (cluster.isRecordBeforeVersion3() && next.getEarlierCount() > MAX_EARLIER_ATTEMPTS) {
+    if (cluster.isRecordBefore(3) && next.getEarlierCount() > MAX_EARLIER_ATTEMPTS) {
       next.removeEarlier(0);
     }
     if (state.getPhase() == TaskState.Phase.ASSIGNED && cluster.isLive(attempt.getWorker())) {

@@ -72,7 +72,7 @@ public final class SupersessionPlan {
       AttemptState.SupersessionCause cause,
       ClusterState cluster) {
     SupersessionPlan plan =
-        new SupersessionPlan(run, cluster.isRecordBeforeVersion3(), Exemption.NONE, false);
+        new SupersessionPlan(run, cluster.isRecordBefore(3), Exemption.NONE, false);
     roots.forEach(root -> plan.causesByRoot.put(root, cause));
     roots.forEach(root -> plan.addTask(root, false));
     // A verdict only continues a supersession that has already undone those receivers.
@@ -85,7 +85,7 @@ public final class SupersessionPlan {
   /** Plans the end of a run, which stops the {@code liveTasks} and changes no finished task. */
   static SupersessionPlan forEndOfRun(Run run, List<Integer> liveTasks, ClusterState cluster) {
     SupersessionPlan plan =
-        new SupersessionPlan(run, cluster.isRecordBeforeVersion3(), Exemption.NONE, false);
+        new SupersessionPlan(run, cluster.isRecordBefore(3), Exemption.NONE, false);
     for (int task : liveTasks) {
       plan.superseded.set(task);
       plan.causesByRoot.put(task, AttemptState.SupersessionCause.RUN_ENDED);
@@ -96,7 +96,7 @@ public final class SupersessionPlan {
   /** Plans a new verdict on {@code task}, which has gained a dependency. */
   static SupersessionPlan forChangedView(Run run, int task, ClusterState cluster) {
     SupersessionPlan plan =
-        new SupersessionPlan(run, cluster.isRecordBeforeVersion3(), Exemption.NONE, false);
+        new SupersessionPlan(run, cluster.isRecordBefore(3), Exemption.NONE, false);
     plan.addTask(task, true);
     return plan;
   }
@@ -104,7 +104,7 @@ public final class SupersessionPlan {
   /** Plans the change to the {@code revised} graph, in which every task has other files. */
   static SupersessionPlan forRevision(Run run, TaskGraph revised, ClusterState cluster) {
     SupersessionPlan plan =
-        new SupersessionPlan(run, cluster.isRecordBeforeVersion3(), Exemption.NONE, false);
+        new SupersessionPlan(run, cluster.isRecordBefore(3), Exemption.NONE, false);
     for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
       plan.addTask(
           task,

@@ -115,7 +115,7 @@ public final class VerdictManager {
     if (!attempts.isDurable(cached.getSaved())) {
       return Optional.of("a copy of the cached result was lost");
     }
-    return cluster.isRecordBeforeVersion3()
+    return cluster.isRecordBefore(3)
         ? Optional.empty()
         : RunStates.findDebuggerInterest(run.getHeader(), run.getGraph().getTaskName(task));
   }
@@ -159,7 +159,7 @@ public final class VerdictManager {
   }
 
   private TaskGraph extendGraph(Run run, Map<Integer, AddedInputs> addedByTask) {
-    return cluster.isRecordBeforeVersion3()
+    return cluster.isRecordBefore(3)
         ? GraphChanges.addInputs(run.getGraph(), addedByTask)
         : GraphChanges.addDiscoveredInputs(run.getGraph(), addedByTask);
   }

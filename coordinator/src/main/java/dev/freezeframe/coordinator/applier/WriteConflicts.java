@@ -32,9 +32,7 @@ public final class WriteConflicts {
    */
   public static void orderAfterOtherWriters(Run run, int task, ClusterState cluster) {
     BitSet writers =
-        cluster.isRecordBeforeVersion3()
-            ? run.findOtherWriters(task)
-            : run.findOverlappingWriters(task);
+        cluster.isRecordBefore(3) ? run.findOtherWriters(task) : run.findOverlappingWriters(task);
     if (writers.isEmpty()) {
       return;
     }
@@ -60,7 +58,7 @@ public final class WriteConflicts {
    * suffices.
    */
   static void repeatFailedWriters(Run run, ClusterState cluster) {
-    if (cluster.isRecordBeforeVersion3()
+    if (cluster.isRecordBefore(3)
         || !run.getHeader().getOrdersConflictingWrites()
         // The sandbox of the failure is what that policy is for.
         || run.getHeader().getFailurePolicy() == FailurePolicy.FAILURE_POLICY_HOLD) {

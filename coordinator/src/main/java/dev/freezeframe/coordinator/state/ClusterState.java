@@ -110,8 +110,7 @@ public final class ClusterState {
     }
     for (Run run : runs.values()) {
       RunHeader header = run.getHeader();
-      if (RunStates.isRunning(header)
-          || (RunStates.isFinished(header) && !isRecordBeforeVersion3())) {
+      if (RunStates.isRunning(header) || (RunStates.isFinished(header) && !isRecordBefore(3))) {
         RunHeader.Builder moved =
             header.toBuilder().setTransitionTimeMs(header.getTransitionTimeMs() + stepMs);
         if (header.getRetentionStartTimeMs() != 0) {
@@ -146,11 +145,12 @@ public final class ClusterState {
   }
 
   /**
-   * Returns whether the record that is being applied has a format version before 3. Such a record
-   * keeps the effect that it had in its release, because later records of its log depend on it.
+   * Returns whether the record that is being applied has a format version before {@code
+   * formatVersion}. Such a record keeps the effect that it had in its release, because later
+   * records of its log depend on it.
    */
-  public boolean isRecordBeforeVersion3() {
-    return recordFormatVersion < 3;
+  public boolean isRecordBefore(int formatVersion) {
+    return recordFormatVersion < formatVersion;
   }
 
   /** Returns the running time of {@code run} at the record that is being applied. */

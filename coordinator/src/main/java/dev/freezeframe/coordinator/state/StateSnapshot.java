@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 /** All replicated state at one log index. It is immutable, so any thread can serialize it. */
 public record StateSnapshot(ClusterSnapshot cluster, List<Supplier<RunSnapshot>> runs) {
   /** The version of both the snapshot and the log entry format. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   private static final int MIN_FORMAT_VERSION = 1;
 

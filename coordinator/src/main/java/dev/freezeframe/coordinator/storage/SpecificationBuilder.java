@@ -55,6 +55,8 @@ final class SpecificationBuilder {
         .setCommand(override.hasCommand() ? override.getCommand() : plan.getCommand())
         .putAllEnvironment(plan.getEnvironmentMap())
         .putAllEnvironment(override.getEnvironmentMap())
+        .addAllHostPaths(plan.getHostPathsList())
+        .setOnPause(plan.getOnPause())
         .addAllOutputs(plan.getOutputsList())
         .addAllNestedOutputs(plan.getNestedOutputsList());
     for (int sender : graph.getSenders(task)) {
