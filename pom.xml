@@ -49,6 +49,8 @@
     <slf4j.version>2.0.20</slf4j.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <!-- Tests share files with tasks, which do not see the host's /tmp. -->
+    <test.temporary-directory>/var/tmp</test.temporary-directory>
   </properties>
 
   <dependencyManagement>
@@ -230,6 +232,12 @@
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <argLine>${argLine} -Djava.io.tmpdir=${test.temporary-directory}</argLine>
+            <environmentVariables>
+              <TMPDIR>${test.temporary-directory}</TMPDIR>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-install-plugin</artifactId>
@@ -246,6 +254,12 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <argLine>${argLine} -Djava.io.tmpdir=${test.temporary-directory}</argLine>
+            <environmentVariables>
+              <TMPDIR>${test.temporary-directory}</TMPDIR>
+            </environmentVariables>
+          </configuration>
         </plugin>
       </plugins>
     </pluginManagement>

@@ -1,7 +1,6 @@
 // Drives `freezeframe dap` with the VS Code team's test client, on the cluster in FREEZEFRAME_CONFIG.
 const { execFileSync } = require("node:child_process");
 const fs = require("node:fs");
-const os = require("node:os");
 const path = require("node:path");
 const { DebugClient } = require("@vscode/debugadapter-testsupport");
 
@@ -13,7 +12,7 @@ class Session extends DebugClient {
   /** Starts an adapter and copies the example project. Both are removed after the test. */
   static async open(testContext, capabilities = {}) {
     const session = new Session(LAUNCHER, "dap", "freezeframe");
-    session.directory = fs.mkdtempSync(path.join(os.tmpdir(), "freezeframe-dap-"));
+    session.directory = fs.mkdtempSync("/var/tmp/freezeframe-dap-");
     session.workflow = path.join(session.directory, "workflow.yaml");
     session.consoleText = "";
     session.on("output", (event) => (session.consoleText += event.body.output));

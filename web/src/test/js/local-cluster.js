@@ -1,7 +1,6 @@
 import { execFile, spawn } from "node:child_process";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { mkdtempSync } from "node:fs";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
@@ -10,7 +9,7 @@ const LAUNCHER = join(import.meta.dirname, "../../../../freezeframe");
 
 /** A real cluster in a temporary directory, driven through the CLI. */
 export class LocalCluster {
-  directory = mkdtempSync(join(tmpdir(), "freezeframe-web-"));
+  directory = mkdtempSync("/var/tmp/freezeframe-web-");
   #clusterDirectory = join(this.directory, "cluster");
   #environment = {
     ...process.env,
