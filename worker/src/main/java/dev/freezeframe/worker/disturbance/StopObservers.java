@@ -6,6 +6,8 @@ import dev.freezeframe.worker.linux.ProcessTable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Finds the processes that notice the signals of a stop of any length. */
 final class StopObservers {
@@ -23,11 +25,13 @@ final class StopObservers {
   record Observer(String description, boolean mayHang) {}
 
   private final List<StoppedProcess> processes;
+  private final Set<Integer> parentPids;
   private final Scripts scripts;
 
   StopObservers(String command, List<StoppedProcess> processes) {
     scripts = new Scripts(command, processes);
     this.processes = processes;
+    parentPids = processes.stream().map(StoppedProcess::getParentPid).collect(Collectors.toSet());
   }
 
   /**
@@ -46,14 +50,22 @@ final class StopObservers {
 
   /** A stop through a cgroup is not {@code signaled}, unless a debugger has joined it. */
   Optional<Observer> findObserver(boolean signaled) {
+    if (!signaled) {
+      return Optional.empty();
+    }
+    Set<Integer> threadIds =
+        processes.stream()
+            .flatMap(process -> ProcessTable.listThreadIds(process.getPid()).stream())
+            .collect(Collectors.toSet());
     return processes.stream()
-        .filter(_ -> signaled)
-        .flatMap(process -> findSignalObserver(process).stream())
+        .flatMap(process -> findSignalObserver(process, threadIds).stream())
         .max(Comparator.comparing(Observer::mayHang));
   }
 
-  private Optional<Observer> findSignalObserver(StoppedProcess process) {
-    if (hasTracerInTask(process)) {
+  private Optional<Observer> findSignalObserver(
+      StoppedProcess process, Set<Integer> taskThreadIds) {
+    // The user's own debugger is not among the task's threads.
+    if (taskThreadIds.contains(process.getStatusNumber("TracerPid"))) {
       return describeObserver(
           process, "has a tracer, to which the kernel reports SIGSTOP", /* mayHang= */ true);
     }
@@ -87,14 +99,6 @@ final class StopObservers {
     return Optional.empty();
   }
 
-  /** The user's own debugger is not among the processes. */
-  private boolean hasTracerInTask(StoppedProcess process) {
-    int tracerId = process.getStatusNumber("TracerPid");
-    return tracerId != 0
-        && processes.stream()
-            .anyMatch(other -> ProcessTable.listThreadIds(other.getPid()).contains(tracerId));
-  }
-
   /** The known programs, and Go's runtime, act only on the exit of a child. */
   private boolean mayWatchChildren(StoppedProcess process) {
     return (process.getKind() == ProgramKind.OTHER || process.getKind() == ProgramKind.PYTHON)
@@ -119,7 +123,7 @@ final class StopObservers {
   }
 
   private boolean hasChild(StoppedProcess process) {
-    return processes.stream().anyMatch(child -> child.getParentPid() == process.getPid());
+    return parentPids.contains(process.getPid());
   }
 
   private static boolean isInCall(StoppedProcess process, BlockingCall call) {

@@ -341,13 +341,17 @@ final class StopInspector {
 
   private void inspectInBackground(
       Inspection inspection, Optional<List<Integer>> pids, Consumer<Findings> onInspected) {
+    var result = new CompletableFuture<Findings>();
+    // The timeout excludes the time in the queue, which belongs to other tasks.
     var _ =
-        CompletableFuture.supplyAsync(
-                () ->
-                    inspection.inspectProcesses(
-                        pids.orElseGet(() -> sandbox.listPids(new ProcessTable()))),
+        result
+            .completeAsync(
+                () -> {
+                  var _ = result.orTimeout(INSPECTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+                  return inspection.inspectProcesses(
+                      pids.orElseGet(() -> sandbox.listPids(new ProcessTable())));
+                },
                 EXECUTOR)
-            .orTimeout(INSPECTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
             .exceptionally(inspection::describeFailure)
             .thenAccept(findings -> loop.submitAction(() -> onInspected.accept(findings)));
   }
