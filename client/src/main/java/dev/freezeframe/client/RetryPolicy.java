@@ -33,6 +33,9 @@ final class RetryPolicy {
    */
   private static final int SERVED_TIME_DIVISOR = 5;
 
+  /** The fraction of the failover timeout that remains after a call's first read timeout. */
+  private static final int RECONNECTION_TIME_DIVISOR = 3;
+
   /** Ends a call that makes each leader fail. */
   private static final int MAX_OUTAGE_COUNT = 8;
 
@@ -49,6 +52,7 @@ final class RetryPolicy {
   private int attemptCount;
   private boolean mayHaveTakenEffect;
   private boolean tokenMayBeValid;
+  private boolean hasTimedOut;
 
   RetryPolicy(ApiCall call, LeaderTracker tracker, Duration failoverTimeout) {
     this.call = call;
@@ -69,7 +73,9 @@ final class RetryPolicy {
     } else {
       recordFailure(endpoint, requireNonNullElse(failure.getMessage(), failure.toString()));
     }
-    if (requestStarted && !(failure instanceof SocketTimeoutException)) {
+    if (requestStarted && failure instanceof SocketTimeoutException) {
+      allowReconnection();
+    } else if (requestStarted) {
       restartOutageIfServed();
     }
     tracker.skipEndpoint(endpoint);
@@ -130,6 +136,20 @@ final class RetryPolicy {
     } else {
       tracker.addEndpoint(leader);
       tracker.skipEndpoint(endpoint);
+    }
+  }
+
+  /**
+   * A gateway can drop a connection without a reset, which uses up the whole timeout although the
+   * cluster is healthy. The call's first timeout therefore leaves time for a new connection.
+   */
+  private void allowReconnection() {
+    if (!hasTimedOut) {
+      hasTimedOut = true;
+      Duration remaining = failoverTimeout.dividedBy(RECONNECTION_TIME_DIVISOR);
+      outageStart =
+          Collections.max(
+              List.of(outageStart, getElapsed().minus(failoverTimeout).plus(remaining)));
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.freezeframe.api.ApiError;
 import dev.freezeframe.api.ErrorCode;
 import java.io.EOFException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -58,5 +59,21 @@ class RetryPolicyTest {
 
     assertThat(tracker.getPresumedLeader()).isEqualTo(tunnel);
     assertThat(tracker.getEndpoints()).endsWith(URI.create("https://internal:7401"));
+  }
+
+  @Test
+  void reconnectsOnceAfterAConnectionHasBeenSilentForTheWholeTimeout() throws InterruptedException {
+    Duration failoverTimeout = Duration.ofSeconds(3);
+    var tracker = new LeaderTracker(List.of(ENDPOINT), /* pool= */ null);
+    var policy = new RetryPolicy(ApiCall.get("/v1/runs"), tracker, failoverTimeout);
+    Runnable reportTimeout =
+        () -> policy.onConnectionFailure(ENDPOINT, new SocketTimeoutException(), true);
+    Thread.sleep(failoverTimeout);
+    assertThatNoException().isThrownBy(reportTimeout::run);
+    Thread.sleep(failoverTimeout.dividedBy(2));
+
+    ClientException failure = catchThrowableOfType(ClientException.class, reportTimeout::run);
+
+    assertThat(failure.getKind()).isEqualTo(ClientException.Kind.UNREACHABLE);
   }
 }
