@@ -65,7 +65,7 @@ public final class WorkerCommand extends NodeCommand {
   @Option(
       names = "--machine",
       paramLabel = "ID",
-      description = "The failure domain (default: the host name).")
+      description = "The failure domain (default: the host name, except in a container).")
   void setMachine(String machine) {
     entries.put(NodeProperties.MACHINE, machine);
   }
@@ -109,9 +109,13 @@ public final class WorkerCommand extends NodeCommand {
       entries.put(NodeProperties.JOIN_TOKEN_FILE, tokenFile.toRealPath());
     }
     boolean isFirstStart = !Files.exists(directory.getConfigFile());
+    HostName hostName = HostName.read();
     NodeProperties properties =
-        isFirstStart ? joinCluster(directory) : NodeProperties.load(directory).withEntries(entries);
+        isFirstStart
+            ? joinCluster(directory, hostName)
+            : NodeProperties.load(directory).withEntries(entries);
     WorkerConfig config = parseInput(properties::toWorkerConfig);
+    checkMachineId(hostName, config.address().getMachine());
     NodeIdentity identity = NodeIdentity.ofWorker(config.address().getWorker());
     Transport transport = NettyTransport.create(loadCredentials(directory, identity));
     transport.listen(config.getBindAddress());
@@ -123,14 +127,22 @@ public final class WorkerCommand extends NodeCommand {
     return node::close;
   }
 
-  private NodeProperties joinCluster(NodeDirectory directory)
+  private void checkMachineId(HostName hostName, String machineId) {
+    if (!entries.containsKey(NodeProperties.MACHINE)) {
+      hostName.checkImplicitMachineId(machineId);
+    }
+  }
+
+  private NodeProperties joinCluster(NodeDirectory directory, HostName host)
       throws IOException, InterruptedException {
     if (joinAddresses.isEmpty() || tokenFile == null) {
       throw CommandException.forInvalidInput(
           directory.getConfigFile()
               + " does not exist: a new worker needs --join and --token-file");
     }
-    String hostName = Files.readAllLines(Path.of("/proc/sys/kernel/hostname")).getFirst();
+    String hostName = host.name();
+    // Before the join, which would reserve the worker's ID.
+    checkMachineId(host, hostName);
     String workerId = entries.getOrDefault(NodeProperties.ID, hostName).toString();
     JoinClient.Membership membership =
         JoinClient.joinCluster(JoinToken.load(tokenFile), joinAddresses, workerId, JOIN_TIMEOUT);

@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.ClusterNode;
@@ -43,6 +44,7 @@ class DeploymentIT {
             "--join=" + coordinator.host() + ":" + coordinator.nodePort(),
             "--token-file=" + getJoinTokenFile(),
             "--id=joined",
+            "--machine=joined",
             "--advertise=127.0.0.2",
             "--bind=127.0.0.2",
             "--port=" + coordinator.nodePort(),
@@ -54,6 +56,7 @@ class DeploymentIT {
         "--join=" + coordinator.host() + ":" + coordinator.nodePort(),
         "--token-file=" + getJoinTokenFile(),
         "--id=joined",
+        "--machine=joined",
         "--slots=0",
         // The coordinator's port is certain to be free on another loopback address.
         "--advertise=127.0.0.2",
@@ -62,6 +65,28 @@ class DeploymentIT {
     runWorkerUntilRegistered("worker", "--directory=" + directory.root());
 
     assertThat(directory.getAuthorityKeyFile()).doesNotExist();
+  }
+
+  @Test
+  void workerInAContainerNeedsAMachineId() throws IOException {
+    assumeTrue(NinjaProject.areNamespacesPermitted());
+    CoordinatorEndpoint coordinator = loadEndpoint("coordinator-1");
+
+    CommandResult result =
+        cluster
+            .getCli()
+            .withWrapper("unshare", "--map-root-user", "--uts")
+            .run(
+                "worker",
+                "--directory=" + cluster.createDirectory("container"),
+                "--join=" + coordinator.host() + ":" + coordinator.nodePort(),
+                "--token-file=" + getJoinTokenFile(),
+                "--id=container",
+                "--advertise=127.0.0.3",
+                "--bind=127.0.0.3",
+                "--port=" + coordinator.nodePort());
+
+    assertThat(result.expectExitCode(2).stderr()).contains("belongs to a container", "--machine");
   }
 
   @Test

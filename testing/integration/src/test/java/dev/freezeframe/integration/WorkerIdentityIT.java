@@ -131,6 +131,7 @@ class WorkerIdentityIT {
                   directory.root(),
                   "--id",
                   "moved",
+                  "--machine=moved",
                   "--port",
                   NodeProperties.load(new NodeDirectory(cluster.getDirectory().resolve("worker-2")))
                       .toWorkerConfig()
