@@ -9,11 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** The modes, times and hard links that the entries of a Ninja build record besides content. */
+/** The modes, times and hard links that entries record besides content. */
 public final class FileMetadata {
   /** A time that is further ahead of a machine's clock has been set explicitly, and is kept. */
   public static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
@@ -23,6 +26,12 @@ public final class FileMetadata {
 
   private static final int ACCESS_BITS = 0777;
   private static final int READ_WRITE_BITS = 0666;
+
+  private static final int OWNER_READ_WRITE_BITS = 0600;
+
+  /** From the highest bit of a mode to the lowest. */
+  private static final List<PosixFilePermission> PERMISSION_ORDER =
+      List.of(PosixFilePermission.values());
 
   public static final int OWNER_READ_BIT = 0400;
   public static final int OWNER_SEARCH_BIT = 0100;
@@ -38,8 +47,33 @@ public final class FileMetadata {
     int defaultMode =
         (entry.hasDirectory() || entry.getExecutable() ? ACCESS_BITS : READ_WRITE_BITS) & ~umask;
     return entry.hasSymlinkTarget() || (mode & PERMISSION_BITS) == defaultMode
-        ? entry
+        ? entry.clearMode()
         : entry.setMode(mode & PERMISSION_BITS);
+  }
+
+  /**
+   * Records the mode of a file or directory that others may not read, so that no copy is more
+   * accessible. The owner of a copy may always read and write it.
+   */
+  static FileEntry.Builder recordPrivateMode(
+      FileEntry.Builder entry, Set<PosixFilePermission> permissions) {
+    if (entry.hasSymlinkTarget() || permissions.contains(PosixFilePermission.OTHERS_READ)) {
+      return entry;
+    }
+    int mode = OWNER_READ_WRITE_BITS | (entry.hasDirectory() ? OWNER_SEARCH_BIT : 0);
+    for (PosixFilePermission permission : permissions) {
+      mode |= OWNER_READ_BIT >> PERMISSION_ORDER.indexOf(permission);
+    }
+    return entry.setMode(mode);
+  }
+
+  /**
+   * Returns whether the owner can still create entries in a directory with the mode of {@code
+   * entry}.
+   */
+  static boolean hasWritableDirectoryMode(FileEntry entry) {
+    int requiredBits = OWNER_READ_WRITE_BITS | OWNER_SEARCH_BIT;
+    return entry.hasMode() && (entry.getMode() & requiredBits) == requiredBits;
   }
 
   /** Returns a value for {@code hard_link_id} that every name of one version of a file gets. */

@@ -101,7 +101,7 @@ public final class TreeScanner {
     } else {
       throw new InvalidTreeException(file + " is not a regular file, directory or symbolic link");
     }
-    return entry.build();
+    return FileMetadata.recordPrivateMode(entry, attributes.permissions()).build();
   }
 
   private Directory scanDirectory(Path directory) throws IOException {

@@ -67,7 +67,12 @@ public final class TreeWriter {
           }
         }
       }
-      case DIRECTORY -> createDirectory(entry.getPath());
+      case DIRECTORY -> {
+        createDirectory(entry.getPath());
+        if (FileMetadata.hasWritableDirectoryMode(entry)) {
+          FileMetadata.applyMode(entry, createParents(entry.getPath()));
+        }
+      }
       case SYMLINK_TARGET ->
           SymbolicLinks.createLink(
               clearPath(entry.getPath()),

@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileTreesTest {
@@ -36,6 +37,28 @@ class FileTreesTest {
     assertThat(Files.readSymbolicLink(target.resolve("tree/link")).toString())
         .isEqualTo("../dangling");
     assertThat(scanPath(target, "tree")).isEqualTo(tree);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rwx------, rw-------, rw-------",
+    "rwxr-x---, rw-r-----, rw-r-----",
+    "rwx--x--x, r--------, rw-------"
+  })
+  void keepsPrivateFilesPrivate(String directoryMode, String fileMode, String expectedFileMode)
+      throws IOException {
+    Path directory = Files.createDirectory(source.resolve("keys"));
+    Files.setPosixFilePermissions(
+        Files.writeString(directory.resolve("key"), "secret"),
+        PosixFilePermissions.fromString(fileMode));
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString(directoryMode));
+
+    new TreeWriter(target).writeTree(scanPath(source, "keys"), blobs);
+
+    assertThat(Files.getPosixFilePermissions(target.resolve("keys")))
+        .isEqualTo(PosixFilePermissions.fromString(directoryMode));
+    assertThat(Files.getPosixFilePermissions(target.resolve("keys/key")))
+        .isEqualTo(PosixFilePermissions.fromString(expectedFileMode));
   }
 
   @Test
