@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param targets none means the manifest's default targets
  * @param sourceDirectories none means that they are detected
  * @param excludedPaths files and directories that are not uploaded
+ * @param includedPaths files and directories that are uploaded even if they look like secrets
  * @param labels labels that the worker of every task must have
  * @param rebuild whether edges that are up to date run too
  * @param testPattern a regular expression that selects CTest or Meson tests to run after the
@@ -35,6 +36,7 @@ public record BuildOptions(
     List<String> targets,
     List<Path> sourceDirectories,
     List<Path> excludedPaths,
+    List<Path> includedPaths,
     Map<String, String> environment,
     Map<String, String> labels,
     boolean rebuild,

@@ -134,6 +134,12 @@ public final class NinjaCommand extends CliCommand {
       description = "Do not upload this file or directory.")
   List<Path> excludedPaths = new ArrayList<>();
 
+  @Option(
+      names = "--include",
+      paramLabel = "PATH",
+      description = "Upload this file or directory even if it looks like a secret.")
+  List<Path> includedPaths = new ArrayList<>();
+
   @Option(names = "--detach", description = "Return once the run has been submitted.")
   boolean detach;
 
@@ -406,6 +412,7 @@ public final class NinjaCommand extends CliCommand {
         targets,
         sourceDirectories,
         excludedPaths,
+        includedPaths,
         environment,
         labels,
         rebuild,

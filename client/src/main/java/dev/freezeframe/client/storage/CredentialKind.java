@@ -9,16 +9,39 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
-/** What gives access to a cluster. A file is recognized by its content, whatever its name. */
+/**
+ * What an upload may not include by accident. A credential of a cluster is recognized by its
+ * content, whatever its name.
+ */
 enum CredentialKind {
   CLIENT_CONFIGURATION("a client configuration with a token"),
   USER_TOKEN("a file with a user token"),
   JOIN_TOKEN("a file with a join token"),
   PRIVATE_KEY("a private key of a cluster or node"),
   CLUSTER_DIRECTORY("the directory of a cluster"),
-  NODE_DIRECTORY("the directory of a node");
+  NODE_DIRECTORY("the directory of a node"),
+  FOREIGN_KEY("a private key"),
+  FOREIGN_SECRET("a likely secret");
+
+  /** Programs read passwords and tokens from these files. */
+  private static final Set<String> SECRET_FILE_NAMES =
+      Set.of(".env", ".git-credentials", ".netrc", ".pgpass", ".pypirc");
+
+  private static final Set<String> SECRET_DIRECTORY_NAMES = Set.of(".aws", ".gnupg", ".ssh");
+
+  /** A PEM block at the start of a line or, as in the key of a service account, a JSON string. */
+  private static final Pattern FOREIGN_KEY_FORMAT =
+      Pattern.compile(
+          "(^|\"private_key\": *\")-----BEGIN [A-Z ]*PRIVATE KEY( BLOCK)?-----", Pattern.MULTILINE);
+
+  /** A password or token in the configuration of Git or npm. */
+  private static final Pattern CONFIGURED_TOKEN_FORMAT =
+      Pattern.compile(
+          "^\\s*(url = https?://[^/:@\\s]+:[^/@\\s]+@|extraheader = AUTHORIZATION:|//\\S+:_authToken=\\w)",
+          Pattern.MULTILINE);
 
   /** A larger file is not parsed as a client configuration, but its token is found. */
   private static final int MAX_DOCUMENT_BYTES = 64 << 10;
@@ -50,6 +73,18 @@ enum CredentialKind {
     return description;
   }
 
+  /** Returns whether this gives access to a cluster, so that no user can choose to upload it. */
+  boolean isClusterCredential() {
+    return this != FOREIGN_KEY && this != FOREIGN_SECRET;
+  }
+
+  static Optional<CredentialKind> classifyFileName(Path file) {
+    String name = String.valueOf(file.getFileName());
+    return SECRET_FILE_NAMES.contains(name) || name.startsWith(".env.")
+        ? Optional.of(FOREIGN_SECRET)
+        : Optional.empty();
+  }
+
   static Optional<CredentialKind> classifyFile(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       byte[] chunk = input.readNBytes(CHUNK_BYTES);
@@ -79,7 +114,20 @@ enum CredentialKind {
     }
     return text.stripLeading().startsWith("-----BEGIN") && text.contains(PRIVATE_KEY_PREFIX)
         ? Optional.of(PRIVATE_KEY)
-        : findToken(text);
+        : findToken(text).or(() -> findForeignSecret(text));
+  }
+
+  private static Optional<CredentialKind> findForeignSecret(String text) {
+    if (text.length() > MAX_DOCUMENT_BYTES) {
+      return Optional.empty();
+    }
+    if (text.contains("PRIVATE KEY") && FOREIGN_KEY_FORMAT.matcher(text).find()) {
+      return Optional.of(FOREIGN_KEY);
+    }
+    return (text.startsWith("[core]") || text.contains(":_authToken="))
+            && CONFIGURED_TOKEN_FORMAT.matcher(text).find()
+        ? Optional.of(FOREIGN_SECRET)
+        : Optional.empty();
   }
 
   private static Optional<CredentialKind> findToken(String text) {
@@ -93,7 +141,9 @@ enum CredentialKind {
 
   static Optional<CredentialKind> classifyDirectory(Path directory) {
     if (!Files.exists(directory.resolve("ca.pem"))) {
-      return Optional.empty();
+      return SECRET_DIRECTORY_NAMES.contains(String.valueOf(directory.getFileName()))
+          ? Optional.of(FOREIGN_SECRET)
+          : Optional.empty();
     }
     if (Files.exists(directory.resolve("node.properties"))) {
       return Optional.of(NODE_DIRECTORY);

@@ -122,7 +122,8 @@ public record TaskRestart(
       throws IOException, InterruptedException {
     ScannedBlobs blobs = new ScannedBlobs();
     Path directory = Path.of("").toAbsolutePath();
-    CredentialFilter filter = new CredentialFilter(directory);
+    // The user has named each file, and a scan applies the filter only inside directories.
+    CredentialFilter filter = new CredentialFilter(directory, _ -> false);
     TreeScanner scanner = new TreeScanner(blobs, filter::acceptEntry);
     List<FileEntry> entries = new ArrayList<>();
     for (Map.Entry<String, Path> source : files.entrySet()) {

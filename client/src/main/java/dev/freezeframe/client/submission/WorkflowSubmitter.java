@@ -12,6 +12,7 @@ import dev.freezeframe.workflow.Workflow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Starts a run from a workflow file. */
@@ -33,9 +34,10 @@ public final class WorkflowSubmitter {
       Consumer<String> printLine)
       throws IOException, InterruptedException {
     Path directory = workflow.getDirectory();
-    CredentialFilter filter = new CredentialFilter(directory);
-    filter.checkNamedPaths(
-        workflow.getNamedSourcePaths().stream().map(directory::resolve).toList());
+    List<Path> namedPaths =
+        workflow.getNamedSourcePaths().stream().map(directory::resolve).toList();
+    CredentialFilter filter = new CredentialFilter(directory, Set.copyOf(namedPaths)::contains);
+    filter.checkNamedPaths(namedPaths);
     ScannedBlobs blobs = new ScannedBlobs();
     List<FileEntry> sources =
         new TreeScanner(blobs, filter::acceptEntry).scanPaths(directory, workflow.getSourcePaths());

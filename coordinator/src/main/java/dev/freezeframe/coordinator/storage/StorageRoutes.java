@@ -63,8 +63,9 @@ public final class StorageRoutes implements RouteGroup {
     router.addConfirmedPost("/v1/uploads/plan", User.Role.ENGINEER, this::planUpload);
     router.addConfirmedPost("/v1/uploads", User.Role.ENGINEER, this::receiveUpload);
     router.addConfirmedPost("/v1/runs/{run}/download", User.Role.VIEWER, this::sendOutputs);
+    // It returns the submitted files too, which a viewer may not read.
     router.addConfirmedPost(
-        "/v1/runs/{run}/build-results", User.Role.VIEWER, this::sendBuildResults);
+        "/v1/runs/{run}/build-results", User.Role.ENGINEER, this::sendBuildResults);
     router.addRoute(
         "POST",
         "/v1/bulk/uploads",

@@ -28,6 +28,7 @@ import dev.freezeframe.ninja.result.SourceGuard;
 import dev.freezeframe.ninja.result.StagedResult;
 import dev.freezeframe.ninja.result.SubmittedFiles;
 import dev.freezeframe.ninja.scan.BuildView;
+import dev.freezeframe.ninja.scan.OmittedSecrets;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.ninja.state.HistoryCheck;
@@ -290,6 +291,9 @@ public final class NinjaBuild {
     if (!downloader.getWorkspace().equals(getEarlierState().getWorkspace())) {
       return;
     }
+    if (earlier.explainSecretLookup(downloader.listResults()).isPresent()) {
+      return;
+    }
     TreeView submittedFiles = earlier.createSubmittedView();
     MixedVersions mixed =
         earlier.findMixedVersions(client, downloader.listResults(), submittedFiles);
@@ -324,6 +328,10 @@ public final class NinjaBuild {
           "run %s was not built from the files of the last submission in %s, so its outputs were not written"
               .formatted(run, graph.getBuildDirectory()));
     }
+    Optional<String> secretLookup = explainSecretLookup(downloader.listResults());
+    if (secretLookup.isPresent()) {
+      throw new InvalidWorkflowException(secretLookup.get());
+    }
     MixedVersions mixed = findMixedVersions(client, downloader.listResults(), submittedFiles);
     mixedNames = mixed.names();
     OutputPublisher publisher;
@@ -355,6 +363,18 @@ public final class NinjaBuild {
                       new LocalFileView(digests::getCurrentDigest));
     }
     return status;
+  }
+
+  private Optional<String> explainSecretLookup(List<StagedResult> results) {
+    List<String> secrets = submission.getOmittedSecretsList();
+    return results.stream()
+        .filter(_ -> !secrets.isEmpty())
+        .flatMap(
+            staged ->
+                OmittedSecrets.explainLookup(
+                    staged.result().getTaskName(), staged.knownReads(), secrets)
+                    .stream())
+        .findFirst();
   }
 
   /** Throws for what the coordinator cannot find in the dyndep files that one task sees. */

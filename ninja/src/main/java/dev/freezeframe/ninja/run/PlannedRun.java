@@ -142,6 +142,8 @@ public final class PlannedRun {
     return BuildState.newBuilder()
         .setWorkspace(workspace)
         .addAllDirectoryBlobs(scan.directoryBlobs())
+        .addAllOmittedSecrets(
+            scan.filter().listOmittedSecrets().stream().map(Path::toString).toList())
         .setSubmissionTimeMs(planningTime.toEpochMilli())
         .build();
   }

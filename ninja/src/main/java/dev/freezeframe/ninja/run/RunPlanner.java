@@ -140,7 +140,7 @@ final class RunPlanner {
     }
     SourceRoots roots = SourceRoots.selectRoots(graph, options.sourceDirectories());
     hashRecipes(graph);
-    WorkspaceScanner.Scan scan = scanner.scanRoots(roots);
+    WorkspaceScanner.Scan scan = scanner.scanRoots(roots, graph);
     BuildView view = new BuildView(new TreeView(scan.roots(), scan.blobs()), localFiles);
     NeededEdges edges =
         selectEdges(graph, targets, checkHistory(view, findClient), view::isHostPath);

@@ -208,7 +208,9 @@ final class FilePacker {
     }
     // After its files, so that a pack which equals one of them does not refer to itself.
     blobs.addConcatenation(pack, parts);
-    digests.recordPackDigest(parts, pack);
+    if (files.stream().map(FileStatus::path).noneMatch(filter::isRecognized)) {
+      digests.recordPackDigest(parts, pack);
+    }
   }
 
   private FileEntry.Builder addEntry(FileStatus file, Digest digest) {

@@ -127,7 +127,8 @@ final class RootScanner {
       FileStatus status = FileStatus.readStatus(file);
       String name = TreeScanner.decodePath(file.getFileName(), file);
       if (status.isRegularFile()) {
-        return Optional.of(new Node(name, status, List.of(), ""));
+        return Optional.of(new Node(name, status, List.of(), ""))
+            .filter(_ -> filter.acceptFileName(file));
       }
       if (status.isSymbolicLink() && filter.acceptEntry(file)) {
         String target = TreeScanner.decodePath(Files.readSymbolicLink(file), file);

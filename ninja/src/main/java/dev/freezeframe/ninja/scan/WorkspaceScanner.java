@@ -6,6 +6,7 @@ import dev.freezeframe.client.storage.CredentialFilter;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildEdge;
+import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.ninja.state.PublishedVersions;
 import dev.freezeframe.ninja.state.RestrictedOutputs;
@@ -67,6 +68,7 @@ public final class WorkspaceScanner {
   private final StateDirectory stateDirectory;
   private final BuildOptions options;
   private final FileDigests digests;
+  private List<Path> declaredSecrets = List.of();
   private Optional<EarlyScan> earlyScan = Optional.empty();
 
   public WorkspaceScanner(
@@ -107,7 +109,14 @@ public final class WorkspaceScanner {
     }
   }
 
-  public Scan scanRoots(SourceRoots roots) throws IOException {
+  /** Omits secrets, except those that {@code graph} declares. */
+  public Scan scanRoots(SourceRoots roots, BuildGraph graph) throws IOException {
+    Scan scan = finishScan(roots);
+    declaredSecrets = OmittedSecrets.selectDeclaredPaths(scan.filter().listOmittedSecrets(), graph);
+    return declaredSecrets.isEmpty() ? scan : scanNow(roots);
+  }
+
+  private Scan finishScan(SourceRoots roots) throws IOException {
     Optional<EarlyScan> matching = earlyScan.filter(scan -> scan.roots().equals(roots));
     earlyScan = Optional.empty();
     if (matching.isPresent()) {
@@ -157,8 +166,16 @@ public final class WorkspaceScanner {
               .listUnrelatedPaths();
     }
     excludedPaths.addAll(listExcludedPaths(stateDirectory, options));
+    // A build generates or downloads what is in its own directory.
+    List<Path> includedPaths = new ArrayList<>(List.of(getBuildDirectory()));
+    includedPaths.addAll(declaredSecrets);
+    for (Path path : options.includedPaths()) {
+      includedPaths.add(path.toRealPath());
+    }
     ScannedBlobs blobs = new ScannedBlobs();
-    CredentialFilter filter = new CredentialFilter(getBuildDirectory());
+    CredentialFilter filter =
+        new CredentialFilter(
+            getBuildDirectory(), path -> includedPaths.stream().anyMatch(path::startsWith));
     RootScanner scanner =
         new RootScanner(
             digests,

@@ -36,7 +36,7 @@ import java.util.function.Predicate;
  */
 public final class FileDigests implements DigestSource {
   /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
-  private static final byte PACK_KEY_VERSION = 3;
+  private static final byte PACK_KEY_VERSION = 4;
 
   /** The ZIP format has no earlier year. */
   private static final long BACKDATED_TIME_NANOS =

@@ -132,7 +132,7 @@ class RootScannerTest {
         new RootScanner(
             digests,
             Set.of(),
-            new CredentialFilter(root),
+            new CredentialFilter(root, _ -> false),
             blobs,
             new FileSnapshots(root, commandStartTime, blobs),
             new RestrictedOutputs(root));

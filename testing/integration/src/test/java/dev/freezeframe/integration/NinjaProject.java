@@ -63,6 +63,7 @@ record NinjaProject(TestCluster cluster, Path directory) {
         targets,
         List.of(),
         List.of(),
+        List.of(),
         Map.of(),
         Map.of(),
         false,

@@ -1,13 +1,18 @@
 package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.client.ClientConfig;
+import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import dev.freezeframe.protocol.BuildResultRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +20,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** No upload contains what gives access to a cluster, whatever its name. */
+/**
+ * No upload contains what gives access to a cluster, whatever its name, or a secret by accident.
+ */
 class UploadedCredentialsIT {
   private static final List<String> UPLOADED_FILES =
       List.of("./files/settings-ca.pem", "./files/template.json", "./files/transform.c");
@@ -68,6 +75,92 @@ class UploadedCredentialsIT {
     assertThat(result.expectSuccess().stderr()).contains("files/settings: a client configuration");
     assertThat(Files.readAllLines(project.resolveOutput("out"))).hasSameElementsAs(UPLOADED_FILES);
     expectRefusal(project.runNinja("copy"), "a private key");
+  }
+
+  @Test
+  void workflowUploadsOnlyTheSecretsThatItNamesOrGitTracks() throws IOException {
+    TestWorkflow workflow = cluster.createWorkflow();
+    writeSecrets(workflow.getDirectory());
+    workflow
+        .addTask("list", "find files .git/config -type f > out || true")
+        .inputs(".", "files/.netrc")
+        .outputs("out");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+
+    assertThat(run.readArtifact("out").lines())
+        .containsExactlyInAnyOrder("files/.netrc", "files/test-key");
+  }
+
+  @Test
+  void ninjaBuildOmitsUndeclaredSecretsAndNamesOneThatAnEdgeLooksFor() throws IOException {
+    assumeTrue(NinjaProject.areNamespacesPermitted());
+    NinjaProject project = new NinjaProject(cluster);
+    writeSecrets(project.directory());
+    project.writeManifest(
+        """
+        build list: sh ../files/.netrc
+          c = cd .. && find files -type f > build/list
+        build optional: sh
+          c = cat ../files/deploy-key > optional || true
+        """);
+    Path key = project.directory().resolve("files/deploy-key");
+    Object[] arguments = {"--source-directory", project.directory(), "optional"};
+
+    assertThat(project.runNinja(arguments[0], arguments[1], "list").expectSuccess().stderr())
+        .contains("files/.env: a likely secret", "deploy-key: a private key", ".git/config");
+    assertThat(Files.readAllLines(project.resolveOutput("list")))
+        .containsExactlyInAnyOrder("files/.netrc", "files/test-key");
+
+    assertThat(project.runNinja(arguments).expectExitCode(2).stderr())
+        .contains("\"optional\" has looked for " + key, "--include");
+    assertThat(project.resolveOutput("optional")).doesNotExist();
+
+    project.runNinja(arguments[0], arguments[1], "--include", key, "optional").expectSuccess();
+    assertThat(project.resolveOutput("optional")).hasSameTextualContentAs(key);
+    assertThat(project.runNinja(arguments[0], arguments[1], "--rebuild", "list").stderr())
+        .contains("deploy-key: a private key");
+  }
+
+  @Test
+  void viewerCannotReadSubmittedFiles() throws IOException {
+    assumeTrue(NinjaProject.areNamespacesPermitted());
+    NinjaProject project = new NinjaProject(cluster);
+    project.writeManifest("build out: sh\n  c = touch out\n");
+    String run = project.runNinja().expectSuccess().parseJson().path("run").asText();
+    Path config = cluster.createDirectory("viewer").resolve("viewer.json");
+    cluster
+        .getCli()
+        .run("token", "create", "viewer", "--role", "viewer", "--output", config)
+        .expectSuccess();
+    BuildResultRequest request =
+        BuildResultRequest.newBuilder()
+            .addSubmittedPaths(project.resolveOutput("build.ninja").toString())
+            .build();
+
+    try (FreezeframeClient viewer = FreezeframeClient.connect(ClientConfig.load(config))) {
+      assertThatThrownBy(
+              () ->
+                  new DownloadClient(viewer.getConnection())
+                      .downloadBuildResults(
+                          run, request, (entry, content) -> content.readContent(entry.getFile())))
+          .hasMessageContaining("engineer");
+    }
+  }
+
+  /** Git tracks only {@code files/test-key}. */
+  private static void writeSecrets(Path directory) throws IOException {
+    Path files = Files.createDirectories(directory.resolve("files/.ssh")).resolveSibling("");
+    for (String name : List.of(".env", ".env.production", ".netrc", ".ssh/config")) {
+      Files.writeString(files.resolve(name), "PASSWORD=" + name);
+    }
+    for (String name : List.of("deploy-key", "test-key")) {
+      Files.writeString(files.resolve(name), "-----BEGIN OPENSSH PRIVATE KEY-----\n" + name);
+    }
+    CommandRunner git = CommandRunner.forProgram("git", "-C", directory);
+    git.run("init").expectSuccess();
+    git.run("add", "files/test-key").expectSuccess();
+    git.run("remote", "add", "origin", "https://user:password@git.invalid/a").expectSuccess();
   }
 
   private static void expectRefusal(CommandResult result, String cause) {
