@@ -21,6 +21,7 @@ import dev.freezeframe.client.toolchain.ToolchainPlanner;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.NinjaPaths;
 import dev.freezeframe.ninja.run.BuildLoader;
+import dev.freezeframe.ninja.run.ClientEnvironment;
 import dev.freezeframe.ninja.run.NinjaBuild;
 import dev.freezeframe.ninja.run.PlannedRun;
 import dev.freezeframe.ninja.run.RunReviser;
@@ -118,8 +119,9 @@ public final class NinjaCommand extends CliCommand {
 
   @Option(
       names = "--env",
-      paramLabel = "NAME=VALUE",
-      description = "Set an environment variable of every task.")
+      paramLabel = "NAME[=VALUE]",
+      mapFallbackValue = ClientEnvironment.INHERITED_VALUE,
+      description = "Set an environment variable of every task. Default value: the current one.")
   Map<String, String> environment = new LinkedHashMap<>();
 
   @Option(
@@ -413,7 +415,7 @@ public final class NinjaCommand extends CliCommand {
         sourceDirectories,
         excludedPaths,
         includedPaths,
-        environment,
+        new ClientEnvironment(System.getenv()).createTaskEnvironment(environment),
         labels,
         rebuild,
         Optional.ofNullable(testPattern).or(() -> runsTests ? Optional.of(".") : Optional.empty()),

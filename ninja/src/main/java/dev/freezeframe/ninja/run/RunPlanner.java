@@ -243,6 +243,7 @@ final class RunPlanner {
         () -> {
           WorkflowPlan.Builder plan =
               tests.isPresent() ? tests.get().buildPlan(builder) : builder.buildPlan();
+          new ClientEnvironment(System.getenv()).checkReferences(plan.getTasksList());
           plan.getSettingsBuilder()
               .setName(workspace.getBuildDirectory())
               .setWorkspace(workspace)

@@ -620,4 +620,18 @@ class NinjaFilesIT {
         .contains("would stay on a worker");
     assertThat(project.runNinja("c").expectExitCode(2).stderr()).contains("unknown target \"c\"");
   }
+
+  @Test
+  void tasksGetTheVariablesThatChangeOutputs() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    project.writeManifest("build out: sh\n  c = echo $$SOURCE_DATE_EPOCH $$RELEASE > out\n");
+    CommandRunner cli =
+        cluster.getCli().withEnvironment("SOURCE_DATE_EPOCH", 7).withEnvironment("RELEASE", "beta");
+
+    assertThat(cli.run("ninja", "-C", project.getBuildDirectory()).expectExitCode(2).stderr())
+        .contains("--env RELEASE");
+    cli.run("ninja", "-C", project.getBuildDirectory(), "--env", "RELEASE").expectSuccess();
+
+    assertThat(project.resolveOutput("out")).hasContent("7 beta");
+  }
 }
