@@ -62,9 +62,6 @@ class OpenApiIT {
         .filteredOn(entry -> entry.getValue().at("/security/0/token/0").asText().equals("viewer"))
         .extracting(Map.Entry::getKey)
         .filteredOn(route -> !route.startsWith("get "))
-        .containsExactlyInAnyOrder(
-            "post /v1/runs/{run}/download",
-            "post /v1/bulk/download",
-            "post /v1/runs/{run}/build-results");
+        .containsExactlyInAnyOrder("post /v1/runs/{run}/download", "post /v1/bulk/download");
   }
 }
