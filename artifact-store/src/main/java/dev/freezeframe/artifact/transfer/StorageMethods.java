@@ -77,7 +77,7 @@ public final class StorageMethods {
       StreamMethod.of("storage.listPins", Empty.parser(), COORDINATOR);
 
   /** Replies with a {@link PinInventory} of those bundles, after looking for their files. */
-  static final StreamMethod<BundleIdList> CHECK_PINS =
+  public static final StreamMethod<BundleIdList> CHECK_PINS =
       StreamMethod.of("storage.checkPins", BundleIdList.parser(), COORDINATOR);
 
   static final StreamMethod<PinInventory> UNPIN =

@@ -71,6 +71,20 @@ class BenchmarksIT {
     assertThat(figures.requiredAt("/submit_to_first_start_ms/p50").asDouble()).isPositive();
   }
 
+  /** A run succeeds only if the simulated workers answer every call that the leader makes. */
+  @Test
+  void coordinatorFinishesABuildOnSimulatedWorkers() throws IOException {
+    String commandLine =
+        "--simulated-workers 4 -- %s coordinator --scale 0.002 --pauses 1 --builds 1 --cycles 0"
+            .formatted(CommandRunner.findRepositoryRoot().resolve("benchmarks/run"));
+    CommandResult result =
+        CommandRunner.forLauncher("benchmarks/with-cluster")
+            .run((Object[]) commandLine.split(" ", -1))
+            .expectSuccess();
+
+    assertThat(result.stdout()).contains("\"checks\":\"passed\"");
+  }
+
   private static JsonNode runBenchmark(String commandLine) throws IOException {
     Object[] arguments = (commandLine + " --clock-tolerance-ms 0").split(" ", -1);
     CommandResult result =

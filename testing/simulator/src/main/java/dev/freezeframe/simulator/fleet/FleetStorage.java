@@ -45,6 +45,14 @@ final class FleetStorage {
         transport.getRpcServer(),
         StorageMethods.LIST_PINS,
         (_, _) -> PinInventory.newBuilder().setIncarnation(incarnation).build());
+    StorageServer.registerHandler(
+        transport.getRpcServer(),
+        StorageMethods.CHECK_PINS,
+        (request, _) -> {
+          PinInventory.Builder inventory = PinInventory.newBuilder().setIncarnation(incarnation);
+          request.getBundleIdsList().forEach(id -> inventory.addPinsBuilder().setBundleId(id));
+          return inventory.build();
+        });
   }
 
   void setLeader(NodeAddress leader) {
