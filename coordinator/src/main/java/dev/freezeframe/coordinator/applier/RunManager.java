@@ -33,6 +33,8 @@ import java.util.stream.Stream;
 
 /** Applies the records that create, end and delete runs, and those that move their bundles. */
 public final class RunManager {
+  public static final long FIRST_DIRECTIVE_VERSION = 1;
+
   private static final long FIRST_EPOCH = 1;
   private static final int MAX_TASKS_IN_UNFINISHED_RUNS = 3_000_000;
 
@@ -135,7 +137,7 @@ public final class RunManager {
             .setId(formatRunId(runNumber))
             .setNumber(runNumber)
             .setEpoch(FIRST_EPOCH)
-            .setDirectiveVersion(1)
+            .setDirectiveVersion(FIRST_DIRECTIVE_VERSION)
             .setSubmittedBy(created.getUser())
             .setIdempotencyKey(created.getIdempotencyKey())
             .setFailurePolicy(created.getFailurePolicy())

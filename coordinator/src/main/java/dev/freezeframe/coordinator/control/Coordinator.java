@@ -104,6 +104,11 @@ public final class Coordinator {
     leader.ifPresent(current -> current.sessions.onFrame(worker, frame));
   }
 
+  /** Reports how many frames of workers have arrived and wait for the control thread. */
+  public void onFrameBacklog(int frameCount) {
+    leader.ifPresent(current -> current.scheduler.setFrameBacklog(frameCount));
+  }
+
   public StateSnapshot takeSnapshot() {
     return cluster.takeSnapshot();
   }

@@ -50,7 +50,7 @@ final class ReplicatedCoordinator implements Closeable {
   /** Serializes log entries for the control thread, and proposes them in order. */
   private final Executor proposalThread = new HaltingControlThread(proposalExecutor);
 
-  private final WorkerConnections workers = new WorkerConnections(thread, this::onWorkerCountGrown);
+  private final WorkerConnections workers;
   private final Revalidator revalidator;
   private final Coordinator coordinator;
   private final CoordinatorStateMachine stateMachine;
@@ -60,6 +60,7 @@ final class ReplicatedCoordinator implements Closeable {
   ReplicatedCoordinator(ReplicaOptions options, CoordinatorSettings settings, Transport transport)
       throws IOException {
     coordinator = new Coordinator(settings, thread, new Ports());
+    workers = new WorkerConnections(thread, this::onWorkerCountGrown, coordinator::onFrameBacklog);
     revalidator = StorageService.createRevalidator(transport, coordinator.getService());
     stateMachine = new CoordinatorStateMachine(coordinator, thread, workers::announceCoordinators);
     replica = RaftReplica.open(options, transport, stateMachine);

@@ -1,5 +1,8 @@
 package dev.freezeframe.coordinator.node;
 
+import dev.freezeframe.coordinator.applier.RunManager;
+import dev.freezeframe.protocol.WorkerReport;
+import dev.freezeframe.coordinator.node.PriorityEventQueue.Priority;
 import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
@@ -33,7 +36,10 @@ final class WorkerConnections {
   /** A slice takes a few milliseconds, and its records share one log entry. */
   private static final int MAX_EVENTS_PER_SLICE = 128;
 
-  private final Executor thread;
+  /** The source of the events that belong to no worker. No worker ID is empty. */
+  private static final String REPLICA_SOURCE = "";
+
+  private final PriorityEventQueue events;
   private final IntConsumer workerCountListener;
 
   /** Confined to the control thread. */
@@ -44,9 +50,12 @@ final class WorkerConnections {
 
   private Optional<CoordinatorFrame> announcement = Optional.empty();
 
-  /** Calls {@code workerCountListener} on the control thread whenever a worker connects. */
-  WorkerConnections(ControlThread thread, IntConsumer workerCountListener) {
-    this.thread = new SlicedExecutor(thread, MAX_EVENTS_PER_SLICE);
+  /**
+   * Both listeners are called on the control thread: {@code workerCountListener} whenever a worker
+   * connects, and {@code backlogListener} with the number of frames that wait for that thread.
+   */
+  WorkerConnections(ControlThread thread, IntConsumer workerCountListener, IntConsumer backlogListener) {
+    this.events = new PriorityEventQueue(thread, MAX_EVENTS_PER_SLICE, backlogListener);
     this.workerCountListener = workerCountListener;
   }
 
@@ -81,7 +90,7 @@ final class WorkerConnections {
     CoordinatorList.Builder list = CoordinatorList.newBuilder();
     members.forEach(member -> list.addCoordinators(member.toMessage()));
     CoordinatorFrame frame = CoordinatorFrame.newBuilder().setCoordinators(list).build();
-    thread.execute(
+    events.addEvent(REPLICA_SOURCE, Priority.LEASE,
         () -> {
           if (!members.isEmpty() && !announcement.equals(Optional.of(frame))) {
             announcement = Optional.of(frame);
@@ -94,6 +103,27 @@ final class WorkerConnections {
   private Optional<PacedSender> findSender(FrameConnection connection) {
     return Optional.ofNullable(connections.get(new WorkerId(connection.getPeer().nodeId())))
         .filter(sender -> sender.getConnection().equals(connection));
+  }
+
+  private void addEvent(FrameConnection connection, Priority priority, Runnable action) {
+    events.addEvent(connection.getPeer().nodeId(), priority, action);
+  }
+
+  static Priority getPriority(WorkerFrame frame) {
+    WorkerReport report = frame.getReport();
+    if (frame.hasRelayed() || isAwaitedByDebugger(report)) {
+      return Priority.DEBUGGER;
+    }
+    return !frame.hasReport() || report.hasLeaseRequest() ? Priority.LEASE : Priority.NORMAL;
+  }
+
+  /** Every worker confirms a run's first directive, but only later ones come from a command. */
+  private static boolean isAwaitedByDebugger(WorkerReport report) {
+    return report.getHitsCount() > 0
+        || report.getStepEndsCount() > 0
+        || report.getReapedCount() > 0
+        || report.getEpochsList().stream()
+            .anyMatch(epoch -> epoch.getDirectiveVersion() > RunManager.FIRST_DIRECTIVE_VERSION);
   }
 
   private final class Handler implements FrameHandler {
@@ -112,7 +142,7 @@ final class WorkerConnections {
     public void onOpen(FrameConnection connection) {
       WorkerId worker = new WorkerId(connection.getPeer().nodeId());
       openHandlers.put(this, worker);
-      thread.execute(
+      addEvent(connection, Priority.LEASE, 
           () -> {
             PacedSender replaced =
                 connections.put(worker, new PacedSender(connection, System::nanoTime));
@@ -138,7 +168,7 @@ final class WorkerConnections {
             "worker %s has more than %d unprocessed frames"
                 .formatted(worker, MAX_QUEUED_FRAMES_PER_WORKER));
       }
-      thread.execute(
+      addEvent(connection, getPriority(frame.get()),
           () -> {
             queueCapacity.release();
             if (findSender(connection).isPresent()) {
@@ -149,14 +179,14 @@ final class WorkerConnections {
 
     @Override
     public void onWritable(FrameConnection connection) {
-      thread.execute(() -> findSender(connection).ifPresent(PacedSender::sendPendingFrames));
+      addEvent(connection, Priority.LEASE, () -> findSender(connection).ifPresent(PacedSender::sendPendingFrames));
     }
 
     @Override
     public void onClosed(FrameConnection connection, IOException cause) {
       openHandlers.remove(this);
       WorkerId worker = new WorkerId(connection.getPeer().nodeId());
-      thread.execute(
+      addEvent(connection, Priority.LEASE, 
           () -> {
             if (findSender(connection).isPresent()) {
               connections.remove(worker);

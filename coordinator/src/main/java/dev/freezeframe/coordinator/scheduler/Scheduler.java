@@ -58,6 +58,12 @@ public final class Scheduler implements StateListener, SessionListener {
    */
   private static final int MAX_UNCOMMITTED_ASSIGNMENTS = 512;
 
+  /**
+   * No task is assigned while more frames of workers than this are unprocessed, since each
+   * assignment causes further ones. The backlog is then worth less than 100 ms.
+   */
+  private static final int MAX_FRAME_BACKLOG = 1024;
+
   /** Giving back slots visits every attempt, which should not delay the freeze itself. */
   private static final Duration SLOT_RELEASE_DELAY = Duration.ofSeconds(1);
 
@@ -115,6 +121,8 @@ public final class Scheduler implements StateListener, SessionListener {
 
   /** Includes the deferred proposals. */
   private int uncommittedCount;
+
+  private boolean hasFrameBacklog;
 
   public Scheduler(
       ClusterState cluster,
@@ -340,9 +348,22 @@ public final class Scheduler implements StateListener, SessionListener {
         : SchedulingView.EMPTY;
   }
 
+  /** See {@link #MAX_FRAME_BACKLOG}. */
+  public void setFrameBacklog(int frameCount) {
+    boolean hadFrameBacklog = hasFrameBacklog;
+    hasFrameBacklog = frameCount > MAX_FRAME_BACKLOG;
+    if (hadFrameBacklog && !hasFrameBacklog) {
+      pass.request();
+    }
+  }
+
+  private boolean isThrottled() {
+    return hasFrameBacklog || uncommittedCount >= MAX_UNCOMMITTED_ASSIGNMENTS;
+  }
+
   private void runPass() {
     placeReadyTasks();
-    if (!workers.hasSuccessorOnEveryWorker() || uncommittedCount >= MAX_UNCOMMITTED_ASSIGNMENTS) {
+    if (!workers.hasSuccessorOnEveryWorker() || isThrottled()) {
       proposals.flushDeferred();
     }
   }
@@ -369,7 +390,7 @@ public final class Scheduler implements StateListener, SessionListener {
       }
     }
     while (!candidates.isEmpty() && workers.hasFreeCapacity()) {
-      if (uncommittedCount >= MAX_UNCOMMITTED_ASSIGNMENTS) {
+      if (isThrottled()) {
         return;
       }
       Candidate candidate = candidates.remove();
@@ -407,7 +428,7 @@ public final class Scheduler implements StateListener, SessionListener {
   private void fillWorkerQueues(RunSchedule schedule) {
     boolean placed = true;
     while (placed
-        && uncommittedCount < MAX_UNCOMMITTED_ASSIGNMENTS
+        && !isThrottled()
         && schedule.benefitsFromQueueing()) {
       placed = queueFirstTask(schedule);
     }
