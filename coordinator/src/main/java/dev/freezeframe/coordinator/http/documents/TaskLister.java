@@ -1,5 +1,8 @@
 package dev.freezeframe.coordinator.http.documents;
 
+import java.util.function.IntFunction;
+import java.util.Arrays;
+import java.util.PriorityQueue;
 import dev.freezeframe.api.task.TaskInfo;
 import dev.freezeframe.api.task.TaskList;
 import dev.freezeframe.api.task.TaskNeighbors;
@@ -37,7 +40,7 @@ public final class TaskLister {
   public TaskList listTasks(TaskQuery query) {
     String glob = query.glob();
     // Only the tasks on the page are described, since explaining a wait costs more than sorting.
-    Stream<Integer> matches =
+    int[] matches =
         IntStream.range(0, run.tasks().size())
             .filter(task -> query.state() == null || statuses.getStatus(task) == query.state())
             .filter(task -> glob == null || TaskGlob.matches(glob, run.graph().getTaskName(task)))
@@ -45,18 +48,37 @@ public final class TaskLister {
                 task ->
                     query.waitingOn() == null
                         || describeTask(task).waitingOn() == query.waitingOn())
-            .boxed();
-    List<Integer> sorted =
+            .toArray();
+    int pageEnd = (int) Math.min(matches.length, (long) query.offset() + query.limit());
+    Stream<Integer> sorted =
         switch (query.sort()) {
-          case INDEX -> matches.toList();
-          case NAME -> matches.sorted(Comparator.comparing(run.graph()::getTaskName)).toList();
-          case ELAPSED ->
-              matches.sorted(Comparator.comparingLong(this::getElapsedMs).reversed()).toList();
+          case INDEX -> Arrays.stream(matches).boxed();
+          case NAME -> selectFirstTasks(matches, run.graph()::getTaskName, pageEnd);
+          case ELAPSED -> selectFirstTasks(matches, task -> -getElapsedMs(task), pageEnd);
         };
     return new TaskList(
         run.header().getEpoch(),
-        sorted.size(),
-        sorted.stream().skip(query.offset()).limit(query.limit()).map(this::describeTask).toList());
+        matches.length,
+        sorted.skip(query.offset()).limit(query.limit()).map(this::describeTask).toList());
+  }
+
+  /** Returns the {@code count} tasks with the least keys, in order of key and then of index. */
+  private static <K extends Comparable<K>> Stream<Integer> selectFirstTasks(
+      int[] tasks, IntFunction<K> getKey, int count) {
+    record Entry<K>(K key, int task) {}
+    Comparator<Entry<K>> order =
+        Comparator.<Entry<K>, K>comparing(Entry::key).thenComparingInt(Entry::task);
+    PriorityQueue<Entry<K>> selected = new PriorityQueue<>(order.reversed());
+    for (int task : tasks) {
+      Entry<K> entry = new Entry<>(getKey.apply(task), task);
+      if (selected.size() < count) {
+        selected.add(entry);
+      } else if (count > 0 && order.compare(entry, selected.element()) < 0) {
+        selected.remove();
+        selected.add(entry);
+      }
+    }
+    return selected.stream().sorted(order).map(Entry::task);
   }
 
   /** Applies {@code offset} and {@code limit} to each of the four lists. */

@@ -21,7 +21,7 @@ public final class CoreRoutes implements RouteGroup {
             new RunListRoute(coordinator),
             new RunRoutes(coordinator),
             new SubmitRoute(coordinator, uploads),
-            new TaskRoutes(coordinator),
+            new TaskRoutes(coordinator, new SharedReads()),
             new ProfileRoutes(coordinator),
             new BreakpointRoutes(coordinator),
             new EventRoute(services),

@@ -22,23 +22,31 @@ import java.io.IOException;
 import java.util.List;
 
 /** Lists a run's tasks, as rows or as a map. */
-record TaskRoutes(CoordinatorService service) implements RouteGroup {
+record TaskRoutes(CoordinatorService service, SharedReads reads) implements RouteGroup {
   static final int MAX_GLOB_LENGTH = 4096;
+
   private static final int DEFAULT_NEIGHBOR_LIMIT = 200;
+
+  private record NeighborQuery(String task, int offset, int limit) {}
+
+  private record TaskMapQuery(boolean hasNames) {}
 
   @Override
   public void registerRoutes(Router router) {
-    router.get(
-        "/v1/runs/{run}/tasks",
-        User.Role.VIEWER,
-        exchange -> exchange.sendJson(createLister(exchange).listTasks(parseQuery(exchange))));
+    router.get("/v1/runs/{run}/tasks", User.Role.VIEWER, this::sendTasks);
     router.get("/v1/runs/{run}/neighbors", User.Role.VIEWER, this::sendNeighbors);
     router.get("/v1/runs/{run}/explain", User.Role.VIEWER, this::sendExplanation);
     router.get("/v1/runs/{run}/task-map", User.Role.VIEWER, this::sendTaskMap);
   }
 
-  private TaskLister createLister(ApiExchange exchange) throws InterruptedException {
-    RunReport report = RunReports.readReport(service, exchange.getPathParameter("run"));
+  private void sendTasks(ApiExchange exchange) throws IOException, InterruptedException {
+    String run = exchange.getPathParameter("run");
+    TaskQuery query = parseQuery(exchange);
+    exchange.sendJson(reads.executeRead(run, query, () -> createLister(run).listTasks(query)));
+  }
+
+  private TaskLister createLister(String run) throws InterruptedException {
+    RunReport report = RunReports.readReport(service, run);
     return new TaskLister(report, Futures.await(service.getCluster()), System.currentTimeMillis());
   }
 
@@ -60,12 +68,15 @@ record TaskRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private void sendNeighbors(ApiExchange exchange) throws IOException, InterruptedException {
+    String run = exchange.getPathParameter("run");
+    var query =
+        new NeighborQuery(
+            exchange.getQueryParameter("task"),
+            getCountParameter(exchange, "offset", 0),
+            getCountParameter(exchange, "limit", DEFAULT_NEIGHBOR_LIMIT));
     exchange.sendJson(
-        createLister(exchange)
-            .listNeighbors(
-                exchange.getQueryParameter("task"),
-                getCountParameter(exchange, "offset", 0),
-                getCountParameter(exchange, "limit", DEFAULT_NEIGHBOR_LIMIT)));
+        reads.executeRead(
+            run, query, () -> createLister(run).listNeighbors(query.task(), query.offset(), query.limit())));
   }
 
   private void sendExplanation(ApiExchange exchange) throws IOException, InterruptedException {
@@ -75,13 +86,18 @@ record TaskRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private void sendTaskMap(ApiExchange exchange) throws IOException, InterruptedException {
-    RunReport report = RunReports.readReport(service, exchange.getPathParameter("run"));
+    String run = exchange.getPathParameter("run");
+    var query = new TaskMapQuery(exchange.getBooleanParameter("names"));
+    exchange.sendJson(reads.executeRead(run, query, () -> createTaskMap(run, query)));
+  }
+
+  private TaskMap createTaskMap(String run, TaskMapQuery query) throws InterruptedException {
+    RunReport report = RunReports.readReport(service, run);
     List<String> names =
-        exchange.getBooleanParameter("names")
+        query.hasNames()
             ? report.run().graph().getPlan().getTasksList().stream().map(TaskPlan::getName).toList()
             : null;
-    exchange.sendJson(
-        new TaskMap(
-            report.run().header().getEpoch(), new TaskStatuses(report).encodeStates(), names));
+    return new TaskMap(
+            report.run().header().getEpoch(), new TaskStatuses(report).encodeStates(), names);
   }
 }
