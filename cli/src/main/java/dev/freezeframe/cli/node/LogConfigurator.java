@@ -75,6 +75,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
       addAppender(target);
       setQueueSize(QUEUE_CAPACITY);
       setNeverBlock(true);
+      addFilter(new LogRateLimiter(System::nanoTime));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.http;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.freezeframe.transport.DescriptorBudget;
 import dev.freezeframe.transport.tls.NodeCredentials;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,7 +26,6 @@ public final class ApiServer implements Closeable {
   /** Long enough that a debugger's first pause after a break finds its connection open. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(15);
 
-  private static final int MAX_CONNECTIONS = 16_384;
   private static final Duration IDLE_TIMEOUT_AT_CONNECTION_LIMIT = Duration.ofSeconds(10);
 
   /** A query may hold two task IDs of 4 KiB each, percent-encoded. */
@@ -65,7 +65,9 @@ public final class ApiServer implements Closeable {
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
     server.addConnector(connector);
-    NetworkConnectionLimit connectionLimit = new NetworkConnectionLimit(MAX_CONNECTIONS, server);
+    NetworkConnectionLimit connectionLimit =
+        new NetworkConnectionLimit(
+            DescriptorBudget.forCurrentProcess().getMaxHttpConnectionCount(), server);
     connectionLimit.setEndPointIdleTimeout(IDLE_TIMEOUT_AT_CONNECTION_LIMIT.toMillis());
     server.addBean(connectionLimit);
     server.setHandler(new RequestDispatcher(router, services, listener));

@@ -1,15 +1,15 @@
 package dev.freezeframe.coordinator.node;
 
 import dev.freezeframe.coordinator.applier.RunManager;
-import dev.freezeframe.protocol.WorkerReport;
-import dev.freezeframe.coordinator.node.PriorityEventQueue.Priority;
 import dev.freezeframe.coordinator.control.Coordinator;
+import dev.freezeframe.coordinator.node.PriorityEventQueue.Priority;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.CoordinatorList;
 import dev.freezeframe.protocol.WorkerContacts;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerId;
+import dev.freezeframe.protocol.WorkerReport;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.WorkerFrameAssembler;
@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 
@@ -54,7 +53,8 @@ final class WorkerConnections {
    * Both listeners are called on the control thread: {@code workerCountListener} whenever a worker
    * connects, and {@code backlogListener} with the number of frames that wait for that thread.
    */
-  WorkerConnections(ControlThread thread, IntConsumer workerCountListener, IntConsumer backlogListener) {
+  WorkerConnections(
+      ControlThread thread, IntConsumer workerCountListener, IntConsumer backlogListener) {
     this.events = new PriorityEventQueue(thread, MAX_EVENTS_PER_SLICE, backlogListener);
     this.workerCountListener = workerCountListener;
   }
@@ -90,7 +90,9 @@ final class WorkerConnections {
     CoordinatorList.Builder list = CoordinatorList.newBuilder();
     members.forEach(member -> list.addCoordinators(member.toMessage()));
     CoordinatorFrame frame = CoordinatorFrame.newBuilder().setCoordinators(list).build();
-    events.addEvent(REPLICA_SOURCE, Priority.LEASE,
+    events.addEvent(
+        REPLICA_SOURCE,
+        Priority.LEASE,
         () -> {
           if (!members.isEmpty() && !announcement.equals(Optional.of(frame))) {
             announcement = Optional.of(frame);
@@ -142,7 +144,9 @@ final class WorkerConnections {
     public void onOpen(FrameConnection connection) {
       WorkerId worker = new WorkerId(connection.getPeer().nodeId());
       openHandlers.put(this, worker);
-      addEvent(connection, Priority.LEASE, 
+      addEvent(
+          connection,
+          Priority.LEASE,
           () -> {
             PacedSender replaced =
                 connections.put(worker, new PacedSender(connection, System::nanoTime));
@@ -168,7 +172,9 @@ final class WorkerConnections {
             "worker %s has more than %d unprocessed frames"
                 .formatted(worker, MAX_QUEUED_FRAMES_PER_WORKER));
       }
-      addEvent(connection, getPriority(frame.get()),
+      addEvent(
+          connection,
+          getPriority(frame.get()),
           () -> {
             queueCapacity.release();
             if (findSender(connection).isPresent()) {
@@ -179,14 +185,19 @@ final class WorkerConnections {
 
     @Override
     public void onWritable(FrameConnection connection) {
-      addEvent(connection, Priority.LEASE, () -> findSender(connection).ifPresent(PacedSender::sendPendingFrames));
+      addEvent(
+          connection,
+          Priority.LEASE,
+          () -> findSender(connection).ifPresent(PacedSender::sendPendingFrames));
     }
 
     @Override
     public void onClosed(FrameConnection connection, IOException cause) {
       openHandlers.remove(this);
       WorkerId worker = new WorkerId(connection.getPeer().nodeId());
-      addEvent(connection, Priority.LEASE, 
+      addEvent(
+          connection,
+          Priority.LEASE,
           () -> {
             if (findSender(connection).isPresent()) {
               connections.remove(worker);

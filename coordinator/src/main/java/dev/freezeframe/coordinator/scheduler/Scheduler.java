@@ -427,9 +427,7 @@ public final class Scheduler implements StateListener, SessionListener {
 
   private void fillWorkerQueues(RunSchedule schedule) {
     boolean placed = true;
-    while (placed
-        && !isThrottled()
-        && schedule.benefitsFromQueueing()) {
+    while (placed && !isThrottled() && schedule.benefitsFromQueueing()) {
       placed = queueFirstTask(schedule);
     }
   }

@@ -13,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +27,15 @@ final class InboundHandshake extends SimpleChannelInboundHandler<byte[]> {
 
   private final Map<String, Registration> services;
 
+  /** If present, the reason for which the channel is refused whatever it requests. */
+  private final Optional<String> refusal;
+
   InboundHandshake(Map<String, Registration> services) {
+    this(services, Optional.empty());
+  }
+
+  InboundHandshake(Map<String, Registration> services, Optional<String> refusal) {
+    this.refusal = refusal;
     this.services = services;
   }
 
@@ -64,6 +73,13 @@ final class InboundHandshake extends SimpleChannelInboundHandler<byte[]> {
 
   Registration selectService(ConnectionRequest request, NodeIdentity peer)
       throws ProtocolException {
+    if (refusal.isPresent()) {
+      LOGGER
+          .atWarn()
+          .addKeyValue("peer", peer.nodeId())
+          .log("connection refused: {}", refusal.get());
+      throw new ProtocolException(refusal.get());
+    }
     if (request.getProtocolVersion() != Transport.PROTOCOL_VERSION) {
       throw new ProtocolException(
           "wire protocol version %d is not supported, expected %d"

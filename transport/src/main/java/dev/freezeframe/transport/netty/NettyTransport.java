@@ -1,5 +1,6 @@
 package dev.freezeframe.transport.netty;
 
+import dev.freezeframe.transport.DescriptorBudget;
 import dev.freezeframe.transport.FrameConnection;
 import dev.freezeframe.transport.FrameHandler;
 import dev.freezeframe.transport.FrameService;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,7 @@ public final class NettyTransport implements Transport {
   private final EventLoopGroup consensusGroup;
   private final EventLoop controlExecutor;
   private final Map<String, InboundHandshake.Registration> services = new ConcurrentHashMap<>();
+  private final ConnectionAdmission admission;
   private final RpcClient rpcClient = new PooledRpcClient(this);
   private final RpcDispatcher rpcDispatcher = new RpcDispatcher();
 
@@ -52,7 +55,9 @@ public final class NettyTransport implements Transport {
       NodeIdentity identity,
       TlsContexts tls,
       EventLoopGroup controlGroup,
-      EventLoopGroup dataGroup) {
+      EventLoopGroup dataGroup,
+      ConnectionAdmission admission) {
+    this.admission = admission;
     this.identity = identity;
     this.tls = tls;
     this.controlGroup = controlGroup;
@@ -65,6 +70,14 @@ public final class NettyTransport implements Transport {
 
   /** Creates a transport with one thread per traffic class, or several on a coordinator. */
   public static NettyTransport create(NodeCredentials credentials) throws IOException {
+    return create(
+        credentials,
+        credentials.getIdentity().role() == NodeRole.COORDINATOR
+            ? DescriptorBudget.forCurrentProcess().getMaxWorkerCount()
+            : Integer.MAX_VALUE);
+  }
+
+  static NettyTransport create(NodeCredentials credentials, int maxWorkerCount) throws IOException {
     NodeIdentity identity = credentials.getIdentity();
     int threadCount =
         identity.role() == NodeRole.COORDINATOR
@@ -74,13 +87,18 @@ public final class NettyTransport implements Transport {
         identity,
         new TlsContexts(credentials),
         createGroup("control-io", threadCount),
-        createGroup("data-io", threadCount));
+        createGroup("data-io", threadCount),
+        new ConnectionAdmission(maxWorkerCount));
   }
 
   /** Creates another node's transport in this process. Closing either one closes both. */
   public NettyTransport createOnSameThreads(NodeCredentials credentials) throws IOException {
     return new NettyTransport(
-        credentials.getIdentity(), new TlsContexts(credentials), controlGroup, dataGroup);
+        credentials.getIdentity(),
+        new TlsContexts(credentials),
+        controlGroup,
+        dataGroup,
+        admission);
   }
 
   @Override
@@ -163,11 +181,22 @@ public final class NettyTransport implements Transport {
   }
 
   private void acceptChannel(Channel channel, TrafficClass trafficClass) {
+    ConnectionAdmission.Decision decision = admission.admitChannel(channel, trafficClass);
+    if (decision == ConnectionAdmission.Decision.CLOSE) {
+      var _ = channel.close();
+      return;
+    }
+    Optional<String> refusal =
+        decision == ConnectionAdmission.Decision.REFUSE
+            ? Optional.of(admission.describeRefusal())
+            : Optional.empty();
     SocketOptions.configureInbound(channel, trafficClass);
     channel
         .pipeline()
         .addLast(
-            tls.createServerHandler(channel), new FrameDecoder(), new InboundHandshake(services));
+            tls.createServerHandler(channel),
+            new FrameDecoder(),
+            new InboundHandshake(services, refusal));
   }
 
   private Dialer createDialer(NodeAddress address, FrameService service) {

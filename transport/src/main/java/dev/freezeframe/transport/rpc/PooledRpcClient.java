@@ -2,6 +2,7 @@ package dev.freezeframe.transport.rpc;
 
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.protocol.RpcOpen;
+import dev.freezeframe.transport.DescriptorBudget;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeRole;
 import java.io.IOException;
@@ -22,9 +23,6 @@ public final class PooledRpcClient implements RpcClient {
 
   /** One task may fetch from every other worker, and each TLS connection holds native memory. */
   private static final int MAX_WORKER_CONNECTIONS = 64;
-
-  /** An audit of every worker would otherwise hold one more file descriptor for each of them. */
-  private static final int MAX_COORDINATOR_CONNECTIONS = 4_096;
 
   /** Keeps the handshakes of all workers out of a failover, and apart from each other. */
   private static final long MIN_EAGER_CONNECT_DELAY_MS = 1_500;
@@ -130,7 +128,7 @@ public final class PooledRpcClient implements RpcClient {
     int maxCount =
         transport.getIdentity().role() == NodeRole.WORKER
             ? MAX_WORKER_CONNECTIONS
-            : MAX_COORDINATOR_CONNECTIONS;
+            : DescriptorBudget.forCurrentProcess().getMaxOutboundConnectionCount();
     if (sessions.size() > maxCount) {
       closeExcessConnections(maxCount);
     }

@@ -117,6 +117,30 @@ class NettyTransportTest {
   }
 
   @Test
+  void replicaAtItsCapacityRefusesWorkersButNotRaft() throws Exception {
+    FrameService raft = FrameService.of("raft", TrafficClass.CONSENSUS, NodeRole.values());
+    NodeCredentials credentials =
+        cluster.getAuthority().issueCredentials(NodeIdentity.ofCoordinator("full"), List.of());
+    try (Transport replica = NettyTransport.create(credentials, /* maxWorkerCount= */ 1)) {
+      replica.registerService(CONTROL, () -> serverEvents);
+      replica.registerService(raft, () -> serverEvents);
+      NodeAddress replicaAddress = TestCluster.listenOnPort(replica, 0);
+      client.connect(replicaAddress, CONTROL, clientEvents);
+      FrameConnection admitted = clientEvents.opened.take();
+
+      client.connect(replicaAddress, CONTROL, clientEvents);
+      assertThat(clientEvents.closed.take()).hasMessageContaining("capacity of 1 workers");
+      client.connect(replicaAddress, raft, clientEvents);
+      clientEvents.opened.take();
+
+      admitted.close();
+      serverEvents.closed.take();
+      client.connectPersistently(replicaAddress, CONTROL, clientEvents);
+      assertThat(clientEvents.opened.take().isWritable()).isTrue();
+    }
+  }
+
+  @Test
   void refusesAnotherProtocolVersion() {
     var request = ConnectionRequest.newBuilder().setProtocolVersion(99).build();
 

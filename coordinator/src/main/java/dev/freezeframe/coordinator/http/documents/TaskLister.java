@@ -1,8 +1,5 @@
 package dev.freezeframe.coordinator.http.documents;
 
-import java.util.function.IntFunction;
-import java.util.Arrays;
-import java.util.PriorityQueue;
 import dev.freezeframe.api.task.TaskInfo;
 import dev.freezeframe.api.task.TaskList;
 import dev.freezeframe.api.task.TaskNeighbors;
@@ -16,9 +13,12 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.TaskGlob;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

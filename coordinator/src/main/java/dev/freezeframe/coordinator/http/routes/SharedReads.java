@@ -38,7 +38,8 @@ final class SharedReads {
   /** Uses platform threads, since a long read would occupy a carrier that a pause request needs. */
   private static Executor createPool() {
     int threadCount =
-        Math.max(MIN_THREAD_COUNT, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD);
+        Math.max(
+            MIN_THREAD_COUNT, Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD);
     var pool =
         new ThreadPoolExecutor(
             threadCount,

@@ -76,7 +76,9 @@ record TaskRoutes(CoordinatorService service, SharedReads reads) implements Rout
             getCountParameter(exchange, "limit", DEFAULT_NEIGHBOR_LIMIT));
     exchange.sendJson(
         reads.executeRead(
-            run, query, () -> createLister(run).listNeighbors(query.task(), query.offset(), query.limit())));
+            run,
+            query,
+            () -> createLister(run).listNeighbors(query.task(), query.offset(), query.limit())));
   }
 
   private void sendExplanation(ApiExchange exchange) throws IOException, InterruptedException {
@@ -98,6 +100,6 @@ record TaskRoutes(CoordinatorService service, SharedReads reads) implements Rout
             ? report.run().graph().getPlan().getTasksList().stream().map(TaskPlan::getName).toList()
             : null;
     return new TaskMap(
-            report.run().header().getEpoch(), new TaskStatuses(report).encodeStates(), names);
+        report.run().header().getEpoch(), new TaskStatuses(report).encodeStates(), names);
   }
 }
