@@ -4,6 +4,7 @@ import dev.freezeframe.api.Json;
 import dev.freezeframe.benchmarks.report.Figures;
 import dev.freezeframe.benchmarks.run.Progress;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -15,6 +16,8 @@ abstract class Benchmark implements Callable<Integer> {
 
   @Mixin final CommonOptions options = new CommonOptions();
 
+  private boolean hasPrinted;
+
   /** Adds its results to {@code figures}. */
   abstract void measureFigures(BenchmarkContext context, Figures figures)
       throws IOException, InterruptedException;
@@ -24,6 +27,8 @@ abstract class Benchmark implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     Figures figures = new Figures();
     figures.putCount("seed", options.seed);
+    // The figures of a long measurement still help if it fails or is interrupted.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> printFigures(figures)));
     try (BenchmarkContext context = BenchmarkContext.open(options)) {
       putClusterSize(figures.getSection("load"), context.getClusterSize());
       measureFigures(context, figures);
@@ -37,10 +42,6 @@ abstract class Benchmark implements Callable<Integer> {
         context.deleteRuns();
       }
       return violations.isEmpty() ? 0 : 1;
-    } catch (IOException | RuntimeException e) {
-      // The figures of a long measurement still help to diagnose its failure.
-      figures.putText("checks", "incomplete");
-      throw e;
     } finally {
       printFigures(figures);
     }
@@ -52,12 +53,23 @@ abstract class Benchmark implements Callable<Integer> {
     load.putCount("slots", size.slotCount());
   }
 
-  private void printFigures(Figures figures) throws IOException {
+  private synchronized void printFigures(Figures figures) {
+    if (hasPrinted) {
+      return;
+    }
+    hasPrinted = true;
+    if (!figures.getValues().containsKey("checks")) {
+      figures.putText("checks", "incomplete");
+    }
     figures.formatLines().forEach(System.out::println);
     String json = Json.toText(figures);
     System.out.println(json);
     if (options.jsonFile != null) {
-      Files.writeString(options.jsonFile, json + "\n");
+      try {
+        Files.writeString(options.jsonFile, json + "\n");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 }

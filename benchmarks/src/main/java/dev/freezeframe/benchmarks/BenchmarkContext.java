@@ -2,6 +2,7 @@ package dev.freezeframe.benchmarks;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.api.profile.MachineProfile;
 import dev.freezeframe.benchmarks.report.Figures;
 import dev.freezeframe.benchmarks.report.RunFigures;
 import dev.freezeframe.benchmarks.run.BenchmarkRun;
@@ -12,6 +13,7 @@ import dev.freezeframe.benchmarks.workload.TaskProgram;
 import dev.freezeframe.benchmarks.workload.Workload;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.FreezeframeClient;
+import dev.freezeframe.client.InspectionClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +80,10 @@ final class BenchmarkContext implements AutoCloseable {
     VerifiedRun verified = verifyRun(run);
     RunFigures.putLoad(figures.getSection("load"), run, verified);
     return verified;
+  }
+
+  MachineProfile readMachineProfile(BenchmarkRun run) {
+    return new InspectionClient(client.getConnection()).getMachineProfile(run.getId());
   }
 
   List<String> getViolations() {

@@ -2,6 +2,7 @@ package dev.freezeframe.benchmarks;
 
 import dev.freezeframe.benchmarks.report.Figures;
 import dev.freezeframe.benchmarks.report.LowerBound;
+import dev.freezeframe.benchmarks.report.MachineFigures;
 import dev.freezeframe.benchmarks.report.RunFigures;
 import dev.freezeframe.benchmarks.report.Timeline;
 import dev.freezeframe.benchmarks.run.BenchmarkRun;
@@ -80,16 +81,11 @@ final class NightlyBenchmark extends Benchmark {
       debugLink(run, figures.getSection("link"));
     }
     if (maxPauseCount > 0) {
-      List<Freeze> freezes = pauseUntilFinished(run);
-      Figures section = figures.getSection("pause");
-      freezes.stream()
-          .findFirst()
-          .ifPresent(first -> section.putValue("first_ms", first.getSampleMs()));
-      RunFigures.putFreezes(section, freezes);
-      RunFigures.putSlowestFreezes(section, freezes);
+      pauseUntilFinished(run, figures.getSection("pause"));
     }
     run.finishRun();
     putWallTime(figures.getSection("nightly"), run, bound);
+    MachineFigures.putProfile(figures.getSection("machines"), context.readMachineProfile(run));
 
     manyRuns.stopAndReport(context, figures);
     VerifiedRun verified = context.completeMainRun(run, figures);
@@ -112,7 +108,7 @@ final class NightlyBenchmark extends Benchmark {
     section.putValue("restart_ms", cycle.restartMs());
   }
 
-  private List<Freeze> pauseUntilFinished(BenchmarkRun run) throws InterruptedException {
+  private void pauseUntilFinished(BenchmarkRun run, Figures section) throws InterruptedException {
     RandomGenerator random = new SplittableRandom(options.seed);
     List<Freeze> freezes = new ArrayList<>();
     while (freezes.size() < maxPauseCount) {
@@ -123,8 +119,10 @@ final class NightlyBenchmark extends Benchmark {
       }
       freezes.add(freeze);
       run.holdAndResume(freeze);
+      section.putValue("first_ms", freezes.getFirst().getSampleMs());
+      RunFigures.putFreezes(section, freezes);
     }
-    return freezes;
+    RunFigures.putSlowestFreezes(section, freezes);
   }
 
   private static void putWallTime(Figures section, BenchmarkRun run, LowerBound bound) {

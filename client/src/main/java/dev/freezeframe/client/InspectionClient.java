@@ -3,6 +3,7 @@ package dev.freezeframe.client;
 import dev.freezeframe.api.inspection.ChannelList;
 import dev.freezeframe.api.inspection.MessagePage;
 import dev.freezeframe.api.inspection.TaskInspection;
+import dev.freezeframe.api.profile.MachineProfile;
 import dev.freezeframe.api.profile.RunProfile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -62,6 +63,10 @@ public final class InspectionClient {
   public RunProfile getProfile(String run, boolean includesTimeline) {
     return connection.send(
         createCall(run, "profile").withQuery("timeline", includesTimeline), RunProfile.class);
+  }
+
+  public MachineProfile getMachineProfile(String run) {
+    return connection.send(createCall(run, "machine-profile"), MachineProfile.class);
   }
 
   /** Copies the profile to {@code output} in Chrome's trace event format. */

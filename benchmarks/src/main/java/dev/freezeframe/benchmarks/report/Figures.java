@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
-/** Named values in the order in which they were added, with nested sections. */
+/** Named values in the order in which they were added, with nested sections. Thread-safe. */
 public final class Figures {
-  private final Map<String, Object> values = new LinkedHashMap<>();
+  private final Map<String, Object> values = Collections.synchronizedMap(new LinkedHashMap<>());
 
   public Figures getSection(String name) {
     return (Figures) values.computeIfAbsent(name, _ -> new Figures());
@@ -42,7 +42,7 @@ public final class Figures {
   }
 
   private Stream<String> formatLines(String prefix) {
-    return values.entrySet().stream()
+    return getValues().entrySet().stream()
         .flatMap(
             value ->
                 value.getValue() instanceof Figures section
@@ -52,7 +52,9 @@ public final class Figures {
 
   @JsonValue
   public Map<String, Object> getValues() {
-    return Collections.unmodifiableMap(values);
+    synchronized (values) {
+      return new LinkedHashMap<>(values);
+    }
   }
 
   static double roundValue(double value) {

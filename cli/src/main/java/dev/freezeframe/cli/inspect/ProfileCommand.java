@@ -1,5 +1,6 @@
 package dev.freezeframe.cli.inspect;
 
+import dev.freezeframe.api.profile.MachineProfile;
 import dev.freezeframe.api.profile.RunProfile;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.RunScopedCommand;
@@ -29,18 +30,34 @@ public final class ProfileCommand extends RunScopedCommand {
       description = "Also write a trace of every task, which Perfetto opens.")
   @Nullable Path traceFile;
 
+  @Option(
+      names = "--machines",
+      description =
+          "Show instead when the machines were done, what they did, and why the last were last.")
+  boolean showsMachines;
+
   @Override
   protected ExitCode executeCommand(FreezeframeClient client, Output output) throws IOException {
     InspectionClient inspection = new InspectionClient(client.getConnection());
-    RunProfile profile = inspection.getProfile(run, /* includesTimeline= */ false);
+    if (showsMachines) {
+      MachineProfile profile = inspection.getMachineProfile(run);
+      writeTrace(inspection, output);
+      output.printResult(profile, () -> MachineProfileText.formatProfile(profile));
+    } else {
+      RunProfile profile = inspection.getProfile(run, /* includesTimeline= */ false);
+      writeTrace(inspection, output);
+      output.printResult(profile, () -> formatProfile(profile));
+    }
+    return ExitCode.SUCCESS;
+  }
+
+  private void writeTrace(InspectionClient inspection, Output output) throws IOException {
     if (traceFile != null) {
       try (OutputStream trace = Files.newOutputStream(traceFile)) {
         inspection.writeTrace(run, trace);
       }
       output.printProgress("Wrote the trace to " + traceFile);
     }
-    output.printResult(profile, () -> formatProfile(profile));
-    return ExitCode.SUCCESS;
   }
 
   private static List<String> formatProfile(RunProfile profile) {

@@ -12,6 +12,7 @@ import dev.freezeframe.coordinator.http.metrics.WorkerMetricsRoute;
 import dev.freezeframe.coordinator.http.routes.CoreRoutes;
 import dev.freezeframe.coordinator.http.routes.DebugRoutes;
 import dev.freezeframe.coordinator.http.routes.HostFileRoute;
+import dev.freezeframe.coordinator.http.routes.MachineProfileRoute;
 import dev.freezeframe.coordinator.http.routes.PauseWarmUp;
 import dev.freezeframe.coordinator.http.routes.ToolchainRoute;
 import dev.freezeframe.coordinator.inspection.InspectionRoutes;
@@ -117,6 +118,7 @@ public final class CoordinatorNode implements AutoCloseable {
     routes.add(storage.getRoutes());
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
     routes.add(new DebugRoutes(service, transport.getRpcClient()));
+    routes.add(new MachineProfileRoute(service, transport.getRpcClient()));
     routes.add(new ToolchainRoute(service, transport.getRpcClient()));
     routes.add(
         new HostFileRoute(

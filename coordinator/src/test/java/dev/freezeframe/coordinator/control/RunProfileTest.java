@@ -2,8 +2,10 @@ package dev.freezeframe.coordinator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.api.profile.MachineProfile;
 import dev.freezeframe.api.profile.RunProfile;
 import dev.freezeframe.api.profile.Timeline;
+import dev.freezeframe.coordinator.profile.MachineProfiler;
 import dev.freezeframe.coordinator.profile.RunProfiler;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.StateSnapshot;
@@ -27,10 +29,12 @@ import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TasksStaged;
+import dev.freezeframe.protocol.UsageReply;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +119,46 @@ class RunProfileTest {
     RunProfile profile = createProfiler(60_000).buildProfile(false);
     assertThat(profile.durationMs()).isEqualTo(1400);
     assertThat(profile.totals()).isEqualTo(new RunProfile.Totals(3, 1, 5, 30, 1300, 60));
+  }
+
+  @Test
+  void machineProfileGroupsPhasesAndAsksOnlyForUnpausedTime() {
+    submitRun(createTask("compile/a"), createTask("compile/b"), createTask("link-1", 0, 1));
+    assignTask(0, 0);
+    assignTask(0, 1);
+    finishTask(130, 0, 100);
+    commitCommand(200, EpochCommand.newBuilder().setPause(PauseCommand.getDefaultInstance()));
+    commitCommand(5_200, EpochCommand.newBuilder().setResume(ResumeCommand.getDefaultInstance()));
+    finishTask(6_030, 1, 1000);
+    assignTask(6_030, 2);
+    finishTask(6_560, 2, 500);
+    var profiler = new MachineProfiler(readRun(), List.of(), clockOffsetMs + 7_000, _ -> "machine");
+    UsageReply.Usage usage =
+        UsageReply.Usage.newBuilder()
+            .addAllCounters(List.of(1_000L, 2_000L, 300L, 100L, 400L, 0L, 1_500L, 7L, 8L, 250L))
+            .build();
+    UsageReply reply = UsageReply.newBuilder().addWindows(usage).addWindows(usage).build();
+
+    MachineProfile profile = profiler.buildProfile(Map.of("machine", List.of(reply, reply)));
+
+    assertThat(profiler.createUsageRequest(clockOffsetMs + 7_000).getWindows(1).getIntervalsList())
+        .extracting(interval -> interval.getStartAgeMs() + " " + interval.getDurationMs())
+        .containsExactly("1800 1360", "7000 200");
+    assertThat(profile.phases())
+        .extracting(phase -> phase.name() + " " + phase.attemptCount() + " " + phase.allDoneMs())
+        .containsExactly("compile 2 1030", "link 1 1560");
+    assertThat(profile.usage())
+        .isEqualTo(new MachineProfile.Usage(1, 1_400, 600, 100, 400, 0, 1_500, 7, 8, 0.25));
+    assertThat(profile.lastMachines())
+        .containsExactly(
+            new MachineProfile.LateMachine(
+                "machine",
+                1560,
+                "link-1",
+                MachineProfile.Cause.DEPENDENCY,
+                1030,
+                "compile/b",
+                0.1));
   }
 
   @Test

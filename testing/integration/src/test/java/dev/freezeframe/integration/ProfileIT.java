@@ -68,6 +68,25 @@ class ProfileIT {
             "X short", "X long", "X link", "X critical: long", "X epoch 3: breakpoint");
   }
 
+  @Test
+  void machineProfileNamesTheLastMachineAndHasTheWorkersSamples() throws Exception {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("part/short", "true");
+    workflow.addTask("part/long", "timeout 2 sh -c 'while :; do :; done' || true");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+
+    JsonNode profile = run.runJson("profile", "--machines");
+
+    assertThat(formatRows(profile.path("phases"), "name", "attempt_count"))
+        .containsExactly("part 2");
+    assertThat(formatRows(profile.path("last_machines"), "task", "cause"))
+        .containsExactly("part/long execution");
+    assertThat(profile.at("/usage/task_cpu_ms").asLong()).isPositive();
+    assertThat(cluster.getCli().run("profile", run.id(), "--machines").expectSuccess().stdout())
+        .contains("tasks and other processes", "part/long");
+  }
+
   /** The trace event format requires the complete events of one thread to nest. */
   @Test
   void tasksOfOneTrackAreDisjointAndContainTheirPhases() throws Exception {

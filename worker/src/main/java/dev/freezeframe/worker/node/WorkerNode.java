@@ -25,6 +25,7 @@ import dev.freezeframe.worker.sandbox.LauncherOptions;
 import dev.freezeframe.worker.sandbox.LinuxSandboxLauncher;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import dev.freezeframe.worker.sandbox.SandboxMode;
+import dev.freezeframe.worker.usage.UsageService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +80,7 @@ public final class WorkerNode implements AutoCloseable {
         transport.getRpcServer(), () -> execution.getAttemptCount() >= Math.max(1, config.slots()));
     new MetricsService(execution, storage.getStore(), config.diskQuotaBytes())
         .registerMethods(transport.getRpcServer());
+    UsageService.start(dataDirectory, transport.getRpcServer());
     new ToolchainGuard(storage).registerMethods(transport.getRpcServer());
     new DebugService(execution::findSandbox, execution::recordExec, execution::holdSandbox)
         .registerMethods(transport.getRpcServer());

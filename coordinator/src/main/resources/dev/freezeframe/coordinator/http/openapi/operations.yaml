@@ -85,6 +85,10 @@ operations:
     query:
       timeline: {type: boolean, default: false, description: Includes the times of every attempt.}
     reply: profile.RunProfile
+  GET /v1/runs/{run}/machine-profile:
+    id: getMachineProfile
+    summary: Returns when the machines finished each phase, what they spent their time on, and why the last ones were last.
+    reply: profile.MachineProfile
   GET /v1/runs/{run}/trace:
     id: getTrace
     summary: Streams the profile in Chrome's trace event format, which Perfetto opens.

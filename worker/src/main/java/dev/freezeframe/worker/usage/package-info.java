@@ -1,0 +1,2 @@
+/** Samples what the machine spends its time on, for the profiles of runs. */
+package dev.freezeframe.worker.usage;
