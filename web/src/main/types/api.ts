@@ -131,6 +131,33 @@ declare global {
     critical_path: (Attempt & PhaseDurations & { outcome: string; earlier_attempts_ms: number })[];
     timeline: Timeline;
   }
+  type MachinePhase = { name: string } & Record<
+    "attempt_count" | "half_done_ms" | "ninety_percent_done_ms" | "all_done_ms",
+    number
+  > &
+    Record<"input" | "execution" | "save", { p50_ms: number; p99_ms: number }>;
+  interface MachineProfile {
+    run: string;
+    phases: MachinePhase[];
+    total: MachinePhase;
+    usage: Record<
+      | "machine_count"
+      | `${"task" | "worker" | "interrupt" | "stolen" | "io_wait" | "idle"}_cpu_ms`
+      | "sent_bytes"
+      | "written_bytes"
+      | "disk_busy_share",
+      number
+    > | null;
+    last_machines: {
+      machine: string;
+      done_ms: number;
+      task: string;
+      cause: string;
+      cause_ms: number;
+      last_dependency: string | null;
+      stolen_share: number | null;
+    }[];
+  }
   interface TaskInspection extends Attempt {
     state: string;
     stage: "not_started" | "executing" | "exited" | null;

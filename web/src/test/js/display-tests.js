@@ -193,5 +193,12 @@ task.safepoint("sent")`;
       page.getByText("Download for Perfetto").click(),
     ]);
     assert.equal(await download.failure(), null);
+
+    await getButton(page, "Profile the machines").click();
+    await getSection(page, "Machines done")
+      .getByRole("row", { name: /\(all\) 3/ })
+      .waitFor();
+    await getSection(page, "Until 90% were done").getByText("Withheld by the host").waitFor();
+    await getSection(page, "Last machines").getByRole("link", { name: "link" }).waitFor();
   });
 }

@@ -2,6 +2,7 @@
 /** @import { RunSession } from "./run-session.js" */
 import { createBox, createElement, createNote, createSection } from "./dom.js";
 import { createStateLabel, formatDuration, formatOutcome, formatQuantity } from "./format.js";
+import { createMachineProfile } from "./machine-profile.js";
 import { createTaskLink } from "./route.js";
 import { createTable } from "./table.js";
 
@@ -52,6 +53,7 @@ export function createTimelineTab(session, chart) {
     chart.element,
     createBox("row legend", ...LEGEND.map((name) => createStateLabel(name))),
     panel.element,
+    createMachineProfile(session),
   );
   return { element, reload: () => panel.reloadNow() };
 }
