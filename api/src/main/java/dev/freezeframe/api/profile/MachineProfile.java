@@ -65,6 +65,8 @@ public record MachineProfile(
   }
 
   /**
+   * A machine in the tail.
+   *
    * @param task the machine's last task
    * @param causeMs how much of the time since half of the machines were done {@code cause} took
    * @param lastDependency the dependency of {@code task} that ended last
