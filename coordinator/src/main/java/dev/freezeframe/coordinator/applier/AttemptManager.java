@@ -16,6 +16,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.Revalidation;
 import dev.freezeframe.protocol.SavedBundle;
+import dev.freezeframe.protocol.TaskAbandoned;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerId;
@@ -86,6 +87,26 @@ public final class AttemptManager {
   public void applyWaitExpired(Run run, AttemptId attempt) {
     run.checkCurrent(attempt, TaskState.Phase.ASSIGNED);
     run.updateAttempt(attempt.getTask(), state -> state.setHasExpiredWait(true));
+  }
+
+  public void applyAbandoned(Run run, TaskAbandoned abandoned, long timeMs) {
+    int task = abandoned.getAttempt().getTask();
+    run.checkCurrent(abandoned.getAttempt(), TaskState.Phase.PENDING);
+    if (!RunStates.isRunning(run.getHeader()) || !run.isReady(task)) {
+      throw run.createStateRefusal("abandon task " + task);
+    }
+    AttemptResult.Builder result = AttemptResult.newBuilder();
+    result
+        .getTerminationBuilder()
+        .setCause(Termination.Cause.LOST)
+        .setMessage(abandoned.getMessage());
+    storeResult(run, task, TaskState.Phase.FAILED, result.build(), /* isRestored= */ false);
+    Suspension.supersedeDescendants(run, task, cluster);
+    applyFailurePolicy(run, task, timeMs);
+    if (!RunStates.isFinished(run.getHeader())) {
+      InferredOrder.orderSequence(run, task, cluster);
+    }
+    runs.finishIfDone(run, timeMs);
   }
 
   public void applyFinished(Run run, AttemptFinished finished, long timeMs) {
@@ -248,6 +269,10 @@ public final class AttemptManager {
           run, List.of(task), AttemptState.SupersessionCause.RETRIED, cluster);
       return;
     }
+    applyFailurePolicy(run, task, timeMs);
+  }
+
+  private void applyFailurePolicy(Run run, int task, long timeMs) {
     boolean stopsRun =
         RunManager.stopsOnFailure(run) && !InferredOrder.hasUncheckedFailure(run, task);
     if (stopsRun && RunStates.isRunning(run.getHeader())) {

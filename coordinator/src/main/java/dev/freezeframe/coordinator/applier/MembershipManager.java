@@ -37,13 +37,35 @@ public final class MembershipManager {
   public void applyFenced(Incarnation incarnation) {
     if (cluster.isLive(incarnation)) {
       LOGGER.atWarn().addKeyValue("worker", incarnation.getWorker()).log("fenced: lease expired");
-      cluster.putWorker(
-          WorkerState.newBuilder()
-              .setRegistration(cluster.getRegistration(WorkerId.of(incarnation)))
-              .setFenced(true)
-              .build());
-      releaseLostAttempts(WorkerId.of(incarnation));
+      fenceWorker(WorkerId.of(incarnation));
     }
+  }
+
+  public void applyExited(Incarnation incarnation) {
+    if (!cluster.isCurrent(incarnation)) {
+      return;
+    }
+    LOGGER.atInfo().addKeyValue("worker", incarnation.getWorker()).log("fenced: it has exited");
+    for (Run run : cluster.getActiveRuns()) {
+      run.getPlacements(WorkerId.of(incarnation))
+          .forEach(
+              (task, placement) -> {
+                if (placement.disposition() == Assignment.Disposition.EXECUTE
+                    && placement.incarnation().equals(incarnation)) {
+                  run.updateAttempt(task, attempt -> attempt.setWorkerExited(true));
+                }
+              });
+    }
+    fenceWorker(WorkerId.of(incarnation));
+  }
+
+  private void fenceWorker(WorkerId worker) {
+    cluster.putWorker(
+        WorkerState.newBuilder()
+            .setRegistration(cluster.getRegistration(worker))
+            .setFenced(true)
+            .build());
+    releaseLostAttempts(worker);
   }
 
   /** Refuses if the worker has returned, or a run still has an attempt or a sandbox on it. */

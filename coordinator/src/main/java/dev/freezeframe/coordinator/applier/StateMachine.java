@@ -95,6 +95,10 @@ public final class StateMachine {
         membership.applyFenced(record.getWorkerFenced());
         epochs.endLostSteps(timeMs);
       }
+      case WORKER_EXITED -> {
+        membership.applyExited(record.getWorkerExited());
+        epochs.endLostSteps(timeMs);
+      }
       case WORKER_REMOVED -> membership.applyRemoved(record.getWorkerRemoved());
       case MACHINE_DRAINED -> {
         cluster.setDrained(record.getMachineDrained());
@@ -154,6 +158,8 @@ public final class StateMachine {
           runs.applyManifestWaitExpired(
               getRun(record), new Epoch(record.getManifestWaitExpiredEpoch()), timeMs);
       case WAIT_EXPIRED -> attempts.applyWaitExpired(getRun(record), record.getWaitExpired());
+      case TASK_ABANDONED ->
+          attempts.applyAbandoned(getRun(record), record.getTaskAbandoned(), timeMs);
       case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
       case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());
       default -> throw new IllegalStateException("record of unknown kind: " + record);
