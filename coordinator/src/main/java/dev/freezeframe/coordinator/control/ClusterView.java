@@ -13,9 +13,20 @@ import java.util.Set;
  *
  * @param reachableWorkers workers that have a session and are renewing their lease
  * @param runs in order of submission
+ * @param avoidedMachines why the scheduler avoids each of these machines
  */
 public record ClusterView(
     Map<WorkerId, WorkerState> workers,
     Set<WorkerId> reachableWorkers,
     Set<MachineId> drainedMachines,
-    List<RunHeader> runs) {}
+    List<RunHeader> runs,
+    Map<MachineId, String> avoidedMachines) {
+  /** Describes a cluster in which every worker is in normal use. */
+  public ClusterView(
+      Map<WorkerId, WorkerState> workers,
+      Set<WorkerId> reachableWorkers,
+      Set<MachineId> drainedMachines,
+      List<RunHeader> runs) {
+    this(workers, reachableWorkers, drainedMachines, runs, Map.of());
+  }
+}

@@ -177,7 +177,8 @@ final class ControlThreadService implements CoordinatorService {
                 cluster.getWorkers(),
                 leader.leases.getReachableWorkers(),
                 cluster.getDrainedMachines(),
-                cluster.getRuns().stream().map(Run::getHeader).toList()));
+                cluster.getRuns().stream().map(Run::getHeader).toList(),
+                leader.scheduler.describeAvoidedMachines()));
   }
 
   @Override

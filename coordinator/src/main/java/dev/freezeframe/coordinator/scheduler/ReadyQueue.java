@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.IntToLongFunction;
@@ -18,16 +20,25 @@ import java.util.stream.Stream;
 
 /**
  * The ready tasks of one run that have the same requirements, highest priority first. A task may be
- * <em>restricted</em> to the machines that hold its inputs until its restriction is lifted.
+ * <em>restricted</em> until its restriction is lifted: to the machines that hold its inputs or, as
+ * a retry, to those that pass its filter.
  */
 final class ReadyQueue {
   /** Keeps a search independent of how many tasks read one machine's blobs. */
   private static final int MAX_EXAMINED_LOCAL_TASKS = 8;
 
+  /** Keeps a search independent of how many tasks have failed on one machine. */
+  private static final int MAX_EXAMINED_RETRIES = 64;
+
   /**
    * Locality never delays a task in favor of one whose remaining path is this many times shorter.
    */
   private static final int MAX_PRIORITY_RATIO = 2;
+
+  /** Selects the machines that may take a retry. */
+  interface MachineFilter {
+    boolean permitsMachine(MachineId machine);
+  }
 
   private record LocalTask(int task, long localBytes) {}
 
@@ -49,6 +60,7 @@ final class ReadyQueue {
   private final Comparator<Integer> priorityOrder;
   private final NavigableSet<Integer> unrestrictedTasks;
   private final NavigableSet<Integer> restrictedTasks;
+  private final NavigableMap<Integer, MachineFilter> retryFilters;
 
   /** Only tasks with local inputs have an entry. */
   private final Map<Integer, List<InputLocality>> localitiesByTask = new HashMap<>();
@@ -62,6 +74,7 @@ final class ReadyQueue {
     this.priorityOrder = createPriorityOrder(priorities);
     this.unrestrictedTasks = new TreeSet<>(priorityOrder);
     this.restrictedTasks = new TreeSet<>(priorityOrder);
+    this.retryFilters = new TreeMap<>(priorityOrder);
   }
 
   static Comparator<Integer> createPriorityOrder(IntToLongFunction priorities) {
@@ -81,7 +94,17 @@ final class ReadyQueue {
     }
   }
 
+  void addRetry(int task, MachineFilter filter) {
+    restrictedTasks.add(task);
+    retryFilters.put(task, filter);
+  }
+
+  boolean hasRetry(int task, MachineFilter filter) {
+    return filter.equals(retryFilters.get(task));
+  }
+
   void liftRestriction(int task) {
+    retryFilters.remove(task);
     if (restrictedTasks.remove(task)) {
       unrestrictedTasks.add(task);
     }
@@ -89,6 +112,7 @@ final class ReadyQueue {
 
   boolean removeTask(int task) {
     localitiesByTask.remove(task);
+    retryFilters.remove(task);
     return unrestrictedTasks.remove(task) || restrictedTasks.remove(task);
   }
 
@@ -132,10 +156,15 @@ final class ReadyQueue {
   }
 
   /**
-   * Returns the task for a free slot of {@code machine}: the one with the most input there, unless
-   * its priority is far below that of the first unrestricted task, or else that one.
+   * Returns the task for a free slot of {@code machine}: a retry, or else the one with the most
+   * input there, unless its priority is far below that of the first unrestricted task, or else that
+   * one.
    */
   OptionalInt chooseTask(MachineId machine) {
+    OptionalInt retry = retryFilters.isEmpty() ? OptionalInt.empty() : findRetry(machine);
+    if (retry.isPresent()) {
+      return retry;
+    }
     OptionalInt firstTask = findFirstUnrestrictedTask();
     long firstPriority = firstTask.isPresent() ? priorities.applyAsLong(firstTask.getAsInt()) : 0;
     Iterator<LocalTask> localTasks =
@@ -152,5 +181,13 @@ final class ReadyQueue {
       }
     }
     return firstTask;
+  }
+
+  private OptionalInt findRetry(MachineId machine) {
+    return retryFilters.entrySet().stream()
+        .limit(MAX_EXAMINED_RETRIES)
+        .filter(entry -> entry.getValue().permitsMachine(machine))
+        .mapToInt(Map.Entry::getKey)
+        .findFirst();
   }
 }

@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.TaskAbandoned;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
@@ -49,6 +50,7 @@ final class RunSchedule {
 
   private final Run run;
   private final WorkerPool workers;
+  private final RetryPlacement retries;
   private final Timers timers;
   private final Comparator<Integer> priorityOrder;
   private final Map<Requirements, ReadyQueue> queues = new LinkedHashMap<>();
@@ -68,12 +70,16 @@ final class RunSchedule {
   /** See {@link SchedulingView#awaitsHeldSender}. */
   private final BitSet heldReceivers = new BitSet();
 
+  /** Ready tasks that are to fail instead of being placed. */
+  private final Map<Integer, TaskAbandoned> abandonments = new LinkedHashMap<>();
+
   private boolean holdsCpus;
   private boolean isClosed;
   private long usedMilliCpus;
   private long claimedMilliCpus;
 
-  RunSchedule(Run run, WorkerPool workers, Timers timers) {
+  RunSchedule(Run run, WorkerPool workers, RetryPlacement retries, Timers timers) {
+    this.retries = retries;
     this.run = run;
     this.workers = workers;
     this.timers = timers;
@@ -162,10 +168,15 @@ final class RunSchedule {
   }
 
   private void enqueueTask(int task) {
+    Optional<TaskAbandoned> abandonment = RetryPlacement.findAbandonment(run, task);
+    if (abandonment.isPresent()) {
+      abandonments.put(task, abandonment.get());
+      return;
+    }
     ReadyQueue queue =
         queues.computeIfAbsent(
             getRequirements(task), requirements -> new ReadyQueue(requirements, this::getPriority));
-    if (queue.containsTask(task)) {
+    if (queue.containsTask(task) || retries.tryEnqueueRetry(run, task, queue)) {
       return;
     }
     List<InputLocality> localities = InputLocality.rankMachines(run, task, workers);
@@ -177,7 +188,12 @@ final class RunSchedule {
     }
   }
 
+  List<TaskAbandoned> listAbandonments() {
+    return List.copyOf(abandonments.values());
+  }
+
   private void dequeueTask(int task) {
+    abandonments.remove(task);
     ReadyQueue queue = queues.get(getRequirements(task));
     if (queue != null && queue.removeTask(task) && queue.isEmpty()) {
       queues.remove(queue.requirements);
@@ -203,6 +219,7 @@ final class RunSchedule {
       previous = new Reservation(worker, WorkerPool.Usage.NONE);
       poolOccupancy.changeCount(getRequirements(task), 1);
       shortTasks.setAssigned(task, true);
+      retries.onReserved(run, task, worker);
     }
     WorkerPool.Usage usage = computeUsage(task, worker);
     reservations.put(task, new Reservation(worker, usage));
@@ -222,6 +239,7 @@ final class RunSchedule {
       changeUsage(reservation, WorkerPool.Usage.NONE);
       poolOccupancy.changeCount(getRequirements(task), -1);
       shortTasks.setAssigned(task, false);
+      retries.onReleased(run, task);
       yieldingTasks.clear(task);
       heldReceivers.clear(task);
       activities.set(task, ActivityReport.Activity.FETCHING_INPUTS);
@@ -323,6 +341,7 @@ final class RunSchedule {
         task ->
             !proposedTasks.get(task)
                 && !deferral.isDeferred(task)
+                && !RetryPlacement.isRetry(run.getTask(task))
                 && !isPoolFull(getRequirements(task)));
   }
 

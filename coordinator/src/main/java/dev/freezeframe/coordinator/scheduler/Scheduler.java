@@ -18,10 +18,12 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskAbandoned;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -67,9 +69,6 @@ public final class Scheduler implements StateListener, SessionListener {
   /** Giving back slots visits every attempt, which should not delay the freeze itself. */
   private static final Duration SLOT_RELEASE_DELAY = Duration.ofSeconds(1);
 
-  private static final long MIN_FAILED_WORKER_BACKOFF_MS = 250;
-  private static final int MAX_BACKOFF_DOUBLINGS = 5;
-
   /** A run's queues that may still yield a placement in this pass. */
   private final class Candidate {
     final RunSchedule schedule;
@@ -112,8 +111,7 @@ public final class Scheduler implements StateListener, SessionListener {
   private final PartitionResolver partitions;
   private final WorkerClaims claims;
   private final WorkerPool workers = new WorkerPool();
-  private final FailingMachines failingMachines =
-      new FailingMachines(workers, this::scheduleBeforePass);
+  private final MachineHealth health = new MachineHealth(workers, this::scheduleBeforePass);
   private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
 
   /** Placements beyond the limit, since a cycle of channels is placed as a whole. */
@@ -156,7 +154,7 @@ public final class Scheduler implements StateListener, SessionListener {
     if (!RunStates.isFinished(run.getHeader())) {
       if (!schedules.containsKey(run)) {
         workers.toolchains.addRun(run);
-        schedules.put(run, new RunSchedule(run, workers, this::scheduleBeforePass));
+        schedules.put(run, new RunSchedule(run, workers, health.retries, this::scheduleBeforePass));
       }
       pass.request();
     }
@@ -238,19 +236,7 @@ public final class Scheduler implements StateListener, SessionListener {
           .setCause(Termination.Cause.SETUP_FAILED)
           .setMessage(termination.getMessage() + "; no other worker has that one, so build again");
     }
-    if (termination.getCause() == Termination.Cause.SUCCESS) {
-      failingMachines.recordSuccess(workers.getMachine(WorkerId.of(worker)));
-    }
-    if (termination.getWorkerFailed()) {
-      failingMachines.recordFailure(workers.getMachine(WorkerId.of(worker)));
-      // Without a delay, a brief fault would use up the task's retries.
-      long backoffMs =
-          MIN_FAILED_WORKER_BACKOFF_MS
-              << Math.min(run.getTask(task).getLostAttemptCount(), MAX_BACKOFF_DOUBLINGS);
-      workers.changeBackoffCount(WorkerId.of(worker), 1);
-      scheduleBeforePass(
-          Duration.ofMillis(backoffMs), () -> workers.changeBackoffCount(WorkerId.of(worker), -1));
-    }
+    health.recordResult(run.getTask(task), finished.getResult());
     if (run.getGraph().hasQueueableTasks()
         && finished.getResult().getTermination().getCause() == Termination.Cause.SUCCESS
         && workers.hasSuccessorOnEveryWorker()) {
@@ -361,6 +347,11 @@ public final class Scheduler implements StateListener, SessionListener {
     return hasFrameBacklog || uncommittedCount >= MAX_UNCOMMITTED_ASSIGNMENTS;
   }
 
+  /** Returns why each machine that gets less work than the others does so. */
+  public Map<MachineId, String> describeAvoidedMachines() {
+    return health.describeAvoidedMachines();
+  }
+
   private void runPass() {
     placeReadyTasks();
     if (!workers.hasSuccessorOnEveryWorker() || isThrottled()) {
@@ -379,6 +370,7 @@ public final class Scheduler implements StateListener, SessionListener {
       RunHeader header = schedule.getRun().getHeader();
       if (RunStates.isRunning(header)) {
         schedule.setHoldsCpus(true);
+        schedule.listAbandonments().forEach(abandoned -> proposeAbandonment(schedule, abandoned));
         placeHighFanInTasks(schedule);
       }
       if (header.hasSteppingTask()) {
@@ -410,6 +402,15 @@ public final class Scheduler implements StateListener, SessionListener {
     if (running.size() == 1) {
       fillWorkerQueues(running.getFirst());
     }
+  }
+
+  private void proposeAbandonment(RunSchedule schedule, TaskAbandoned abandoned) {
+    Run run = schedule.getRun();
+    int task = abandoned.getAttempt().getTask();
+    schedule.beginProposal(task);
+    proposals.propose(
+        LogRecord.newBuilder().setRun(run.getId()).setTaskAbandoned(abandoned),
+        () -> updateSchedule(run, current -> current.endProposal(task)));
   }
 
   private void placeEarlyConsumers(RunSchedule schedule) {

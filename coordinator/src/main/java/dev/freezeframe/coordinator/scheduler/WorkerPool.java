@@ -148,6 +148,10 @@ final class WorkerPool {
 
   private Set<WorkerId> partitionedWorkers = Set.of();
   private boolean hasNewWorkers;
+
+  /** Stands for all available workers in {@link #increasedLoads}, until that is read. */
+  private boolean areAllCapacitiesIncreased;
+
   private long totalExcessMilliCpus;
 
   void updateWorker(WorkerDescriptor registration, Presence presence) {
@@ -207,13 +211,12 @@ final class WorkerPool {
                     && other.meetsRequirements(requirements));
   }
 
-  /** Returns whether that is a change. See {@link FailingMachines}. */
-  boolean setMachineFailing(MachineId machine, boolean isFailing) {
-    boolean changed = isFailing ? failingMachines.add(machine) : failingMachines.remove(machine);
+  /** See {@link FailingMachines}. */
+  void setMachineFailing(MachineId machine, boolean isFailing) {
+    setMembership(failingMachines, machine, isFailing);
     workersByMachine
         .getOrDefault(machine, Set.of())
         .forEach(worker -> updateAvoidance(getLoad(worker)));
-    return changed;
   }
 
   void changeBackoffCount(WorkerId worker, int change) {
@@ -309,11 +312,11 @@ final class WorkerPool {
     }
   }
 
-  private static void setMembership(Set<Load> members, Load load, boolean isMember) {
+  private static <T> void setMembership(Set<T> members, T element, boolean isMember) {
     if (isMember) {
-      members.add(load);
+      members.add(element);
     } else {
-      members.remove(load);
+      members.remove(element);
     }
   }
 
@@ -370,6 +373,19 @@ final class WorkerPool {
   boolean hasEligibleWorkerOn(MachineId machine, Requirements requirements) {
     return workersByMachine.getOrDefault(machine, Set.of()).stream()
         .anyMatch(worker -> isEligible(getLoad(worker), requirements));
+  }
+
+  boolean hasEligibleWorkerOutside(Set<MachineId> machines, Requirements requirements) {
+    return accepting.stream()
+        .anyMatch(
+            load ->
+                load.registration.getSlots() > 0
+                    && !machines.contains(MachineId.of(load.registration.getAddress()))
+                    && isEligible(load, requirements));
+  }
+
+  int getMachineCount() {
+    return workersByMachine.size();
   }
 
   boolean hasMemoryFor(WorkerId worker, Requirements requirements) {
@@ -468,11 +484,19 @@ final class WorkerPool {
   }
 
   List<WorkerId> listWorkersWithIncreasedCapacity() {
-    return increasedLoads.stream().map(load -> load.worker).toList();
+    return getIncreasedLoads().stream().map(load -> load.worker).toList();
   }
 
   void markAllCapacitiesIncreased() {
-    increasedLoads.addAll(available);
+    areAllCapacitiesIncreased = true;
+  }
+
+  private SequencedSet<Load> getIncreasedLoads() {
+    if (areAllCapacitiesIncreased) {
+      areAllCapacitiesIncreased = false;
+      increasedLoads.addAll(available);
+    }
+    return increasedLoads;
   }
 
   Optional<WorkerId> findWorker(Requirements requirements, Scope scope) {
@@ -496,7 +520,7 @@ final class WorkerPool {
     }
     SequencedSet<Load> candidates =
         switch (scope) {
-          case CAPACITY_INCREASED -> increasedLoads;
+          case CAPACITY_INCREASED -> getIncreasedLoads();
           case AVAILABLE -> available;
           case QUEUEING -> queueing;
           case BATCHING -> batching;
@@ -529,6 +553,7 @@ final class WorkerPool {
   }
 
   void clearCapacityChanges() {
+    areAllCapacitiesIncreased = false;
     increasedLoads.clear();
   }
 }

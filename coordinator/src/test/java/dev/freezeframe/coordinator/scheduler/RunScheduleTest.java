@@ -18,7 +18,10 @@ final class RunScheduleTest {
     Requirements oneCpu = Requirements.newBuilder().setMilliCpus(1000).build();
     Run run = log.createRun(createTask("fails"), createTask("waits").setRequirements(oneCpu));
     log.assignTask(0);
-    RunSchedule schedule = new RunSchedule(run, new WorkerPool(), (_, _) -> {});
+    var workers = new WorkerPool();
+    RunSchedule.Timers timers = (_, _) -> {};
+    var schedule =
+        new RunSchedule(run, workers, new MachineHealth(workers, timers).retries, timers);
     ReadyQueue queue = schedule.findQueue(1).orElseThrow();
     log.finishTask(0, createFailure(Termination.Cause.EXIT_CODE));
     schedule.close();

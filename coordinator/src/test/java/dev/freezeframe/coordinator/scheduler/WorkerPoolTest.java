@@ -50,14 +50,14 @@ class WorkerPoolTest {
             });
 
     for (int round = 0; round < 3; round++) {
-      machines.recordFailure(pool.getMachine(LOCAL));
-      machines.recordFailure(pool.getMachine(LOCAL));
+      machines.recordWorkerFailure(pool.getMachine(LOCAL));
+      machines.recordWorkerFailure(pool.getMachine(LOCAL));
       assertThat(pool.canTake(LOCAL, ONE_CPU)).isFalse();
       expiries.remove().run();
       assertThat(pool.canTake(LOCAL, ONE_CPU)).isTrue();
     }
     machines.recordSuccess(pool.getMachine(LOCAL));
-    machines.recordFailure(pool.getMachine(LOCAL));
+    machines.recordWorkerFailure(pool.getMachine(LOCAL));
 
     assertThat(delays).map(Duration::toMinutes).containsExactly(1L, 2L, 4L, 1L);
   }

@@ -1,5 +1,6 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
@@ -114,6 +115,10 @@ final class SimulatedClient {
             service -> service.confirmLeadership().thenCompose(_ -> service.getReport(run)),
             report -> checkReport(report, minEpoch))
         .start();
+  }
+
+  PendingReply<ClusterView> getCluster() {
+    return new Call<>(CoordinatorService::getCluster, _ -> {}).start();
   }
 
   PendingReply<Optional<WorkerAddress>> planWorker(String run, int task) {

@@ -2,9 +2,11 @@ package dev.freezeframe.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.epoch.MissingTask;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.FailurePolicy;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** One scripted run on a cluster without random faults. Every checker stays active. */
@@ -36,7 +39,7 @@ final class Scenario {
   final Simulation simulation;
   final Map<String, Integer> poolDepths = new HashMap<>();
   private final List<TaskPlan.Builder> tasks = new ArrayList<>();
-  private final List<List<Instruction>> programs = new ArrayList<>();
+  private final List<Function<AttemptId, List<Instruction>>> programs = new ArrayList<>();
   private String run;
 
   /** Creates four workers with one slot each, so each task has a worker of its own. */
@@ -71,7 +74,12 @@ final class Scenario {
   }
 
   TaskPlan.Builder addTask(Instruction... program) {
-    programs.add(List.of(program));
+    return addTask(_ -> List.of(program));
+  }
+
+  /** Adds a task whose program is chosen when an attempt is launched. */
+  TaskPlan.Builder addTask(Function<AttemptId, List<Instruction>> program) {
+    programs.add(program);
     tasks.add(Workload.createTask(tasks.size()));
     return tasks.getLast();
   }
@@ -90,7 +98,7 @@ final class Scenario {
                     plans,
                     poolDepths,
                     options.build(),
-                    attempt -> programs.get(attempt.getTask()))));
+                    attempt -> programs.get(attempt.getTask()).apply(attempt))));
     simulation.runFor(Duration.ofMillis(500));
   }
 
@@ -112,6 +120,10 @@ final class Scenario {
 
   RunReport getStatus() {
     return awaitReply(simulation.client.getStatus(run));
+  }
+
+  ClusterView getCluster() {
+    return awaitReply(simulation.client.getCluster());
   }
 
   String planWorker(int task) {
@@ -147,6 +159,11 @@ final class Scenario {
 
   SimulatedWorker getWorkerOf(int task) {
     return simulation.getWorker(getTask(task).getCurrent().getWorker().getWorker());
+  }
+
+  SimulatedWorker getWorkerOf(AttemptId attempt) {
+    return simulation.getWorker(
+        simulation.state.getTask(attempt).getCurrent().getWorker().getWorker());
   }
 
   /** Drops the frames from the coordinators to {@code worker}. */

@@ -61,6 +61,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final FailedSandboxes failedSandboxes;
   private Optional<Sandbox> launchedSandbox = Optional.empty();
   private final Workspace workspace;
+  private final OomKillCounter oomKills = new OomKillCounter(Path.of("/proc/vmstat"));
   private boolean isSender;
   private boolean hasFailed;
   private boolean resultDescribesLog;
@@ -144,6 +145,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
     launchNanos = System.nanoTime();
     diskUser.recordLaunch();
+    oomKills.recordLaunch();
 
     Sandbox sandbox =
         launcher.createSandbox(
@@ -218,7 +220,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     try {
       endpoint.seal();
 
-      Termination termination = addLogExcerpt(reported);
+      Termination termination = addLogExcerpt(oomKills.explainTermination(reported));
       if (isCausedByFullDisk(termination)) {
         return termination.toBuilder()
             .setCause(Termination.Cause.LOST)

@@ -47,6 +47,7 @@ final class Terminations {
                       message,
                       "Too many open files",
                       "Input/output error",
+                      SandboxExit.SetupFailed.TIMEOUT_MESSAGE,
                       SpawnActions.HOST_ENTRY_ACTION)
               ? createWorkerFailure(message)
               : createFailure(Termination.Cause.SETUP_FAILED, message);

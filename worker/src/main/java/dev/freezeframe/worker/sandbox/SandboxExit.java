@@ -24,5 +24,8 @@ public sealed interface SandboxExit {
   record KilledByWatchdog() implements SandboxExit {}
 
   /** The sandbox could not be set up, so the command never ran. */
-  record SetupFailed(String message) implements SandboxExit {}
+  record SetupFailed(String message) implements SandboxExit {
+    /** Occurs in the message after a timeout, for which the machine is at fault. */
+    public static final String TIMEOUT_MESSAGE = "the setup did not finish within";
+  }
 }

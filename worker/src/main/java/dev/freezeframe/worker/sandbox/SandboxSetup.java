@@ -96,7 +96,7 @@ final class SandboxSetup implements AutoCloseable {
       String reason =
           switch (e.getCause()) {
             case TimeoutException _ ->
-                "the setup did not finish within " + timeout.toSeconds() + " s";
+                SandboxExit.SetupFailed.TIMEOUT_MESSAGE + " " + timeout.toSeconds() + " s";
             case IOException cause -> cause.getMessage();
             case null, default -> e.getMessage();
           };

@@ -25,6 +25,9 @@ final class SetupSpawner implements AutoCloseable {
   /** A setup takes milliseconds, unless a path leads to a file system that does not respond. */
   private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(60);
 
+  /** The maximum, so that the kernel's OOM killer selects any task before the worker. */
+  private static final String OOM_SCORE_ADJUSTMENT = "1000";
+
   /** The kernel's limit for one argument, less the terminating NUL. */
   private static final int MAX_ARGUMENT_BYTES = 128 * 1024 - 1;
 
@@ -192,6 +195,8 @@ final class SetupSpawner implements AutoCloseable {
             },
             entry.init(),
             main -> {
+              // The process still shares the worker's memory, but after a vfork not its score.
+              main.writeFile("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT, DESCRIPTOR_COUNT);
               if (handler.isPresent()) {
                 if (!usesNamespaces()) {
                   main.permitFilters();

@@ -8,6 +8,14 @@ import org.junit.jupiter.api.Test;
 
 class TerminationsTest {
   @Test
+  void blamesTheWorkerForASetupTimeout() {
+    var exit = new SandboxExit.SetupFailed(SandboxExit.SetupFailed.TIMEOUT_MESSAGE + " 60 s");
+    Termination termination = Terminations.describeExit(exit, /* hasResults= */ true);
+    assertThat(termination.getCause()).isEqualTo(Termination.Cause.LOST);
+    assertThat(termination.getWorkerFailed()).isTrue();
+  }
+
+  @Test
   void acceptsKilledServersOnlyInTaskWithoutResults() {
     var exit = new SandboxExit.ServersKilled("\"httpd\"");
     Termination withResults = Terminations.describeExit(exit, /* hasResults= */ true);

@@ -59,6 +59,14 @@ class SandboxTest {
   }
 
   @Test
+  void raisesTheOomScoreOfTheCommandButNotOfTheWorker() throws Exception {
+    Path scoreFile = Path.of("/proc/self/oom_score_adj");
+
+    assertThat(fixture.launchTask("cat " + scoreFile).waitForOutput()).isEqualTo("1000\n");
+    assertThat(Files.readString(scoreFile)).isNotEqualTo("1000\n");
+  }
+
+  @Test
   void distinguishesExitCodesFromSignals() throws Exception {
     assertThat(fixture.launchTask("exit 137").waitForExit()).isEqualTo(new SandboxExit.Exited(137));
     assertThat(fixture.launchTask("no-such-program").waitForExit())

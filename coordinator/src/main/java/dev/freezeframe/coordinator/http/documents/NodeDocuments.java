@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Describes workers. */
 public final class NodeDocuments {
@@ -27,7 +28,12 @@ public final class NodeDocuments {
         address.getHost() + ":" + address.getPort(),
         registration.getSlots(),
         new TreeMap<>(registration.getLabelsMap()),
-        null);
+        findDetail(address, cluster));
+  }
+
+  private static @Nullable String findDetail(WorkerAddress worker, ClusterView cluster) {
+    String reason = cluster.avoidedMachines().get(MachineId.of(worker));
+    return reason == null ? null : "avoided: " + reason;
   }
 
   public static NodeInfo.State getWorkerState(WorkerState worker, ClusterView cluster) {

@@ -1,0 +1,137 @@
+package dev.freezeframe.simulator;
+
+import static dev.freezeframe.simulator.Scenario.CONNECT;
+import static dev.freezeframe.simulator.Scenario.DRAIN;
+import static dev.freezeframe.simulator.Scenario.computeFor;
+import static dev.freezeframe.simulator.Scenario.sendTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.protocol.MachineId;
+import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskState;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Workers that fail every task, and tasks that crash every worker. Three machines of two slots. */
+final class BrokenWorkerTest {
+  private static final String BROKEN_WORKER = "worker-0";
+  private static final Instruction FAIL = new Instruction.Fail();
+
+  private final Scenario scenario =
+      new Scenario(new ClusterShape(3, 3, 2, false), Interceptor.NONE);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 25})
+  void oneRetrySufficesBesideABrokenWorker(int durationSeconds) {
+    addTasksThatFailOnTheBrokenWorker(30, durationSeconds);
+    scenario.startRun();
+
+    assertThat(scenario.finishRun()).contains(2);
+  }
+
+  @Test
+  void brokenWorkerIsNamedAndGetsNoTaskOfTheNextRun() {
+    addTasksThatFailOnTheBrokenWorker(12, 1);
+    scenario.startRun();
+    scenario.finishRun();
+
+    assertThat(scenario.getCluster().avoidedMachines())
+        .containsOnlyKeys(new MachineId("machine-0"));
+    Scenario next = scenario.createAnotherRun();
+    IntStream.range(0, 6).forEach(_ -> next.addTask(computeFor(1)));
+    next.startRun();
+    next.finishRun();
+    assertThat(IntStream.range(0, 6).mapToObj(task -> next.getWorkerOf(task).getId()))
+        .doesNotContain(BROKEN_WORKER);
+  }
+
+  @Test
+  void tasksThatFailEverywhereHaveNoMachineAvoided() {
+    IntStream.range(0, 20).forEach(_ -> scenario.addTask(FAIL).setRetries(4));
+    scenario.startRun();
+    scenario.awaitState(RunHeader.State.FAILED);
+
+    assertThat(scenario.getAttemptNumbers()).containsOnly(5);
+    assertThat(scenario.getCluster().avoidedMachines()).isEmpty();
+  }
+
+  @Test
+  void retryReturnsToItsMachineIfTheOthersStayBusy() {
+    for (int task = 0; task < 5; task++) {
+      scenario.addTask(computeFor(200));
+    }
+    scenario.addTask(attempt -> attempt.getNumber() == 1 ? List.of(FAIL) : List.of()).setRetries(1);
+    scenario.startRun();
+    scenario.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(scenario.getTask(5).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
+  }
+
+  @Test
+  void taskThatCrashesItsWorkersFailsAloneUntilItIsRestarted() {
+    scenario.addTask(computeFor(100)).setRetries(3);
+    for (int bystander = 1; bystander <= 3; bystander++) {
+      scenario.addTask(computeFor(100));
+    }
+    scenario.startRun();
+
+    crashWorkersOf(0, 10);
+    scenario.awaitState(RunHeader.State.FAILED);
+
+    assertThat(scenario.getTask(0).getCurrent().getResult().getTermination().getMessage())
+        .contains("the workers of 10 attempts died without notice");
+    assertThat(IntStream.rangeClosed(1, 3).mapToObj(task -> scenario.getTask(task).getPhase()))
+        .containsOnly(TaskState.Phase.SUCCEEDED);
+    scenario.executeCommand(Commands.createRestart(0));
+    assertThat(scenario.finishRun()).startsWith(12);
+  }
+
+  @Test
+  void taskSurvivesNineCrashes() {
+    scenario.addTask(computeFor(100));
+    scenario.startRun();
+
+    crashWorkersOf(0, 9);
+
+    assertThat(scenario.finishRun()).containsExactly(10);
+  }
+
+  @Test
+  void runEndsAfterASenderHasBeenAbandoned() {
+    scenario.addTask(CONNECT, sendTo(1), computeFor(100)).addReceivers(1);
+    scenario.addTask(CONNECT, DRAIN);
+    scenario.startRun();
+
+    crashWorkersOf(0, 10);
+
+    scenario.awaitState(RunHeader.State.FAILED);
+    assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.FAILED);
+  }
+
+  private void addTasksThatFailOnTheBrokenWorker(int taskCount, int durationSeconds) {
+    for (int task = 0; task < taskCount; task++) {
+      scenario
+          .addTask(
+              attempt ->
+                  List.of(
+                      scenario.getWorkerOf(attempt).getId().equals(BROKEN_WORKER)
+                          ? FAIL
+                          : computeFor(durationSeconds)))
+          .setRetries(1);
+    }
+  }
+
+  private void crashWorkersOf(int task, int crashCount) {
+    for (int crash = 0; crash < crashCount; crash++) {
+      scenario.waitUntil(() -> scenario.getTask(task).getPhase() == TaskState.Phase.ASSIGNED);
+      int number = scenario.getTask(task).getCurrent().getNumber();
+      scenario.simulation.runFor(Duration.ofSeconds(1));
+      scenario.simulation.crashNode(scenario.getWorkerOf(task), Duration.ofMillis(500));
+      scenario.waitUntil(() -> scenario.getTask(task).getCurrent().getNumber() > number);
+    }
+  }
+}
