@@ -29,16 +29,10 @@ public final class Chunks {
     };
   }
 
-  /** Returns a handler that writes each chunk at the position of {@code file}. */
-  public static ChunkHandler createWriter(FileChannel file) {
-    return chunk -> {
-      while (chunk.hasRemaining()) {
-        file.write(chunk);
-      }
-    };
-  }
-
   public static ChunkHandler createWriter(OutputStream output) {
+    if (output instanceof ChunkHandler direct) {
+      return direct;
+    }
     return chunk -> {
       byte[] buffer = Digests.CHUNK_BUFFERS.acquireArray();
       while (chunk.hasRemaining()) {

@@ -5,8 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.SeekableByteChannel;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -87,11 +86,11 @@ public final class TreeWriter {
   /** Replaces whatever is at the path of {@code entry} with an empty file, and opens it. */
   public OutputStream createFile(FileEntry entry) throws IOException {
     FileAttribute<?> mode = entry.getExecutable() ? EXECUTABLE_MODE : REGULAR_MODE;
-    SeekableByteChannel file;
+    FileChannel file;
     try {
-      file = Files.newByteChannel(createParents(entry.getPath()), CREATE_OPTIONS, mode);
+      file = FileChannel.open(createParents(entry.getPath()), CREATE_OPTIONS, mode);
     } catch (FileAlreadyExistsException _) {
-      file = Files.newByteChannel(clearPath(entry.getPath()), CREATE_OPTIONS, mode);
+      file = FileChannel.open(clearPath(entry.getPath()), CREATE_OPTIONS, mode);
     }
     if (entry.hasMode()) {
       try {
@@ -101,7 +100,7 @@ public final class TreeWriter {
         throw e;
       }
     }
-    return Channels.newOutputStream(file);
+    return new SparseFile(file);
   }
 
   private void createDirectory(String path) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.files.BlobSource;
+import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Digest;
@@ -115,13 +116,17 @@ public final class BlobStore implements BlobSource {
   }
 
   /** Throws if the blob does not fit. See {@link StoreSpace#ensureSpace}. */
-  public PendingBlob.InFile createPendingFile(long sizeBytes) throws IOException {
+  public PendingFile createPendingFile(long sizeBytes) throws IOException {
     TemporaryFile file = createTemporaryFile();
+    SpaceClaim claim = null;
     try {
-      return new PendingBlob.InFile(this, file, space.allocateFile(file.path(), sizeBytes));
+      claim = space.allocateFile(file.path(), sizeBytes);
+      return new PendingFile(this, file, sizeBytes, claim);
     } catch (IOException | RuntimeException e) {
-      file.close();
-      throw e;
+      try (file;
+          var _ = claim) {
+        throw e;
+      }
     }
   }
 
@@ -199,6 +204,17 @@ public final class BlobStore implements BlobSource {
         () -> {
           blob.copyAndVerify(output);
           return blob;
+        });
+  }
+
+  /** Like {@link #copyBlob}, for a blob that is not small. */
+  void readChunks(Digest digest, ChunkHandler consumer) throws IOException {
+    readCopy(
+        digest,
+        getBlob(digest),
+        () -> {
+          BlobFile.verifyFile(getBlobFile(digest), digest, consumer);
+          return true;
         });
   }
 

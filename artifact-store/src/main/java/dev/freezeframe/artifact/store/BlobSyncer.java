@@ -4,10 +4,7 @@ import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -90,11 +87,9 @@ final class BlobSyncer {
   }
 
   private BlobFile copyBlob(Digest digest, BlobFile original) throws IOException {
-    try (PendingBlob.InFile copy = store.createPendingFile(digest.getSizeBytes())) {
-      try (OutputStream output =
-          Files.newOutputStream(copy.getFile().path(), StandardOpenOption.WRITE)) {
-        store.copyBlob(digest, output);
-      }
+    try (PendingFile copy = store.createPendingFile(digest.getSizeBytes())) {
+      store.readChunks(digest, copy);
+      copy.finishContent();
       // An earlier pin may depend on the original.
       LocalFiles.syncFile(copy.getFile().path());
       return (BlobFile)

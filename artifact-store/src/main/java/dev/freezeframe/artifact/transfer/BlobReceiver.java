@@ -3,6 +3,7 @@ package dev.freezeframe.artifact.transfer;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.PendingBlob;
+import dev.freezeframe.artifact.store.PendingFile;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
@@ -120,19 +121,11 @@ final class BlobReceiver {
       throws IOException {
     for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
       Digest digest = blob.getKey();
-      try (PendingBlob.InFile pending = store.createPendingFile(digest.getSizeBytes())) {
+      try (PendingFile pending = store.createPendingFile(digest.getSizeBytes())) {
         IncomingBlob incoming = blob.getValue();
-        Path file = pending.getFile().path();
-        incoming.startWriting(file);
-        new StripedDownload(
-                client,
-                new StripedFile(file, digest.getSizeBytes()),
-                byteCount -> {
-                  pending.recordWrite(byteCount);
-                  incoming.addBytes(byteCount);
-                })
+        incoming.startWriting(pending.getFile().path());
+        new StripedDownload(client, new StripedFile(pending), incoming::addBytes)
             .downloadBlob(digest, sources);
-        pending.verifyContent(digest);
         pending.installBlob(digest);
       } catch (CorruptBlobException e) {
         // Any of the sources may have sent the corrupt stripe.
@@ -201,7 +194,8 @@ final class BlobReceiver {
     try (PendingBlob pending = store.createPendingBlob(digest.getSizeBytes())) {
 
       pending.findFile().ifPresent(incoming::startWriting);
-      stream.receiveBlob(digest, pending.andThen(chunk -> incoming.addBytes(chunk.remaining())));
+      stream.receiveChunks(
+          digest.getSizeBytes(), pending.andThen(chunk -> incoming.addBytes(chunk.remaining())));
       pending.installBlob(digest);
     } catch (CorruptBlobException e) {
       client.reportCorruptBlob(List.of(source), digest);

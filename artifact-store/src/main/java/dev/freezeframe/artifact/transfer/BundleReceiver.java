@@ -4,22 +4,22 @@ import com.google.protobuf.Parser;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PendingBlob;
+import dev.freezeframe.artifact.store.PendingFile;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.files.BlobFrames;
-import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.CorruptBlobException;
-import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The receiving end of one {@link BundleUpload}. */
@@ -57,8 +57,12 @@ final class BundleReceiver {
           }
           return pins.pinBundle(frame.getPin());
         }
-        pins.checkSaveMemory(reservation);
-        receiveBlob(frame, reservation);
+        if (frame.hasQuery()) {
+          answerQuery(frame.getQuery(), reservation, pins);
+        } else {
+          pins.checkSaveMemory(reservation);
+          receiveBlob(frame, reservation);
+        }
       }
     }
   }
@@ -75,7 +79,7 @@ final class BundleReceiver {
     largeUploadCount.addAndGet(largeBlobCount);
     try {
       if (header.hasOffer()) {
-        fetchOffer(header.getOffer(), reservation);
+        receiveOffer(header.getOffer(), reservation);
       } else {
         readContent(sizeBytes, reservation);
       }
@@ -86,35 +90,49 @@ final class BundleReceiver {
 
   private void readContent(long sizeBytes, Reservation reservation) throws IOException {
     try (PendingBlob pending = store.createPendingBlob(sizeBytes)) {
-      MessageDigest hash = Digests.createHash();
-      ChunkHandler writer = pending.andThen(hash::update);
-      if (pending.findFile().isPresent()) {
-        writer = writer.andThen(createObserver(pending.findFile().get(), sizeBytes));
-      }
-      stream.receiveChunks(sizeBytes, writer);
+      receiveContent(pending, sizeBytes);
       Digest digest = readMessage(Digest.parser());
-      if (!Digests.createDigest(hash.digest(), sizeBytes).equals(digest)) {
-        throw new CorruptBlobException(digest);
-      }
       reservation.addBlob(digest);
       pending.installBlob(digest);
     }
   }
 
-  private void fetchOffer(BlobOffer offer, Reservation reservation) throws IOException {
+  private void receiveOffer(BlobOffer offer, Reservation reservation) throws IOException {
     Digest digest = offer.getDigest();
-    try (PendingBlob.InFile pending = store.createPendingFile(digest.getSizeBytes())) {
-      Path file = pending.getFile().path();
-      new StripedDownload(
-              client, new StripedFile(file, digest.getSizeBytes()), pending::recordWrite)
-          .downloadOffer(offer, createObserver(file, digest.getSizeBytes()));
-      pending.verifyContent(digest);
+    try (PendingFile pending = store.createPendingFile(digest.getSizeBytes())) {
+      if (offer.getContentFollows()) {
+        receiveContent(pending, digest.getSizeBytes());
+      } else {
+        new StripedDownload(client, new StripedFile(pending), _ -> {})
+            .downloadOffer(offer, createObserver(pending.getFile().path(), digest.getSizeBytes()));
+      }
       reservation.addBlob(digest);
       pending.installBlob(digest);
     } catch (CorruptBlobException e) {
       client.reportCorruptBlob(List.of(offer.getProducer()), digest);
       throw e;
     }
+  }
+
+  private void receiveContent(PendingBlob pending, long sizeBytes) throws IOException {
+    Optional<Path> file = pending.findFile();
+    stream.receiveChunks(
+        sizeBytes,
+        file.isEmpty() ? pending : pending.andThen(createObserver(file.get(), sizeBytes)));
+  }
+
+  /** The blobs that the reply omits are intact, and stay until the pin. */
+  private void answerQuery(DigestList query, Reservation reservation, PinnedBundles pins)
+      throws IOException {
+    DigestList.Builder missing = DigestList.newBuilder();
+    for (Digest digest : query.getDigestsList()) {
+      pins.checkSaveMemory(reservation);
+      reservation.addBlob(digest);
+      if (!store.verifyBlob(digest)) {
+        missing.addDigests(digest);
+      }
+    }
+    missing.build().writeDelimitedTo(stream.getOutputStream());
   }
 
   private <T> T readMessage(Parser<T> parser) throws IOException {

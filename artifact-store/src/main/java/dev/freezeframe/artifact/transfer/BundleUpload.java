@@ -1,19 +1,31 @@
 package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.files.BlobFrames;
+import dev.freezeframe.files.Chunks;
 import dev.freezeframe.protocol.BlobOffer;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PutFrame;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 
 /** Sends blobs to one worker and then has it pin their bundle. */
 public final class BundleUpload implements AutoCloseable {
+  /** Sending less takes no longer than the round trip of a query. */
+  static final long MIN_QUERIED_BYTES = 256 << 10;
+
+  private static final int MAX_QUERIED_BLOB_COUNT = 4096;
+
   private final PeerStream stream;
 
   private final Optional<BlobOffer> offerTemplate;
@@ -24,16 +36,45 @@ public final class BundleUpload implements AutoCloseable {
     this.offerTemplate = offerTemplate;
   }
 
-  /** Sends a blob of {@code store}, or lets the worker fetch a very large one on several routes. */
-  void sendBlob(Digest digest, BlobStore store) throws IOException {
-    if (offerTemplate.isPresent() && digest.getSizeBytes() >= BundleWriter.MIN_OFFERED_BYTES) {
-      sendFrame(PutFrame.newBuilder().setOffer(offerTemplate.get().toBuilder().setDigest(digest)));
-    } else {
-      try {
-        BlobFrames.writeBlob(digest, store, getOutput());
-      } catch (RpcException e) {
-        throw stream.recordFailure(e);
+  /** Sends those of {@code digests} that the worker lacks from {@code store}. */
+  void sendBlobs(Collection<Digest> digests, BlobStore store) throws IOException {
+    try {
+      boolean queries = FetchBatch.sumSizes(digests) >= MIN_QUERIED_BYTES;
+      for (List<Digest> batch :
+          digests.stream().gather(Gatherers.windowFixed(MAX_QUERIED_BLOB_COUNT)).toList()) {
+        for (Digest digest : queries ? findMissing(batch) : batch) {
+          sendBlob(digest, store);
+        }
       }
+    } catch (RpcException e) {
+      throw stream.recordFailure(e);
+    }
+  }
+
+  private List<Digest> findMissing(List<Digest> digests) throws IOException {
+    sendFrame(PutFrame.newBuilder().setQuery(DigestList.newBuilder().addAllDigests(digests)));
+    return stream.readMessage(DigestList.parser()).getDigestsList();
+  }
+
+  /** Only the worker hashes a large blob. It fetches a very large one on several routes. */
+  private void sendBlob(Digest digest, BlobStore store) throws IOException {
+    long sizeBytes = digest.getSizeBytes();
+    if (offerTemplate.isEmpty() || BlobStore.isSmall(sizeBytes)) {
+      BlobFrames.writeBlob(digest, store, getOutput());
+      return;
+    }
+    BlobOffer.Builder offer = offerTemplate.get().toBuilder().setDigest(digest);
+    try (FileChannel file = store.openBlobFile(digest)) {
+      if (sizeBytes >= BundleWriter.MIN_OFFERED_BYTES) {
+        sendFrame(PutFrame.newBuilder().setOffer(offer));
+      } else {
+        sendFrame(PutFrame.newBuilder().setOffer(offer.clearForwarders().setContentFollows(true)));
+        stream.sendChunks(sizeBytes, Chunks.createReader(file, 0));
+      }
+    } catch (RpcException e) {
+      throw e;
+    } catch (IOException e) {
+      throw store.verifyBlob(digest) ? e : new MissingBlobException(digest);
     }
   }
 

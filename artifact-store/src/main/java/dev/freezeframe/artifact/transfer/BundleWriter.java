@@ -6,10 +6,12 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.MissingBlobException;
-import dev.freezeframe.artifact.store.PendingBlob;
+import dev.freezeframe.artifact.store.PendingFile;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.artifact.store.TemporaryFile;
 import dev.freezeframe.files.BlobSink;
+import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.Chunks;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
@@ -20,14 +22,13 @@ import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Saves one bundle. Each file is read once, and copied into the local store from the buffers that
- * are hashed. A peer gets the stored copies, so a later change to a file affects neither holder. A
- * failure of the peer is an {@link RpcException}, after which another peer can be tried.
+ * Saves one bundle. Each file is read and hashed once, and copied into the local store from the
+ * hashed buffers. A peer gets the stored blobs that it lacks. A failure of the peer is an {@link
+ * RpcException}, after which another peer can be tried.
  */
 public final class BundleWriter implements BlobSink, AutoCloseable {
   static final long MIN_OFFERED_BYTES = 128 << 20;
@@ -65,20 +66,21 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
   private Digest addLargeFile(Path file, long sizeBytes) throws IOException {
     pins.checkSaveMemory(reservation);
     try (FileChannel input = FileChannel.open(file, NOFOLLOW_LINKS);
-        PendingBlob.InFile copy = store.createPendingFile(sizeBytes)) {
-      MessageDigest hash = Digests.createHash();
-      var writeback =
-          new WritebackObserver(
-              store.getFileAdvisor(), copy.getFile().path(), FileAdvisor.Advice.WRITE_BACK);
+        PendingFile copy = store.createPendingFile(sizeBytes)) {
       Chunks.processChunks(
           sizeBytes,
-          Chunks.createReader(input, 0).andThen(hash::update).andThen(copy).andThen(writeback));
-      Digest digest = Digests.createDigest(hash.digest(), sizeBytes);
+          Chunks.createReader(input, 0).andThen(copy).andThen(createWriteback(copy.getFile())));
+      Digest digest = copy.finishContent();
       reservation.addBlob(digest);
       copy.installBlob(digest);
       blobs.add(digest);
       return digest;
     }
+  }
+
+  private ChunkHandler createWriteback(TemporaryFile file) {
+    return new WritebackObserver(
+        store.getFileAdvisor(), file.path(), FileAdvisor.Advice.WRITE_BACK);
   }
 
   @Override
@@ -104,8 +106,8 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
       if (!store.containsBlob(digest)) {
         throw new MissingBlobException(digest);
       }
-      replica.sendBlob(digest, store);
     }
+    replica.sendBlobs(blobs, store);
     replica.requestPin(bundle);
     return pinBundle(bundle).toBuilder().addHolders(replica.awaitReceipt()).build();
   }

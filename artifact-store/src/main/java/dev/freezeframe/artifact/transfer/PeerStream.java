@@ -3,9 +3,6 @@ package dev.freezeframe.artifact.transfer;
 import com.google.protobuf.Parser;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.ChunkHandler;
-import dev.freezeframe.files.CorruptBlobException;
-import dev.freezeframe.files.Digests;
-import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -15,7 +12,6 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.security.MessageDigest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -82,13 +78,10 @@ final class PeerStream implements AutoCloseable {
     stream.receiveChunks(byteCount, consumer.andThen(_ -> progressed.set(true)));
   }
 
-  /** Passes the content of a blob to {@code consumer}, and throws afterwards if it was corrupt. */
-  void receiveBlob(Digest digest, ChunkHandler consumer) throws IOException {
-    MessageDigest hash = Digests.createHash();
-    receiveChunks(digest.getSizeBytes(), consumer.andThen(hash::update));
-    if (!Digests.createDigest(hash.digest(), digest.getSizeBytes()).equals(digest)) {
-      throw new CorruptBlobException(digest);
-    }
+  /** See {@link RpcStream#sendChunks}. */
+  void sendChunks(long byteCount, ChunkHandler producer) throws IOException {
+    output.flush();
+    stream.sendChunks(byteCount, producer.andThen(_ -> progressed.set(true)));
   }
 
   /** A peer that lets a stream time out although it answers pings probably has a stalled disk. */

@@ -3,7 +3,6 @@ package dev.freezeframe.artifact.transfer;
 import dev.freezeframe.protocol.ByteRange;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -39,15 +38,14 @@ final class RangeReceiver {
    * Runs until it is interrupted, because it may have to take over the stripes of another route.
    */
   void receiveStripes(StorageClient client, StripedFile file) {
-    try (PeerStream stream = client.requestRanges(route);
-        FileChannel output = file.openChannel()) {
+    try (PeerStream stream = client.requestRanges(route)) {
       while (true) {
         requestRanges(stream.getOutput());
         ByteRange range = requested.getFirst();
         if (range.getLengthBytes() == 0) {
           availableBytes = stream.readMessage(ByteRange.parser()).getLengthBytes();
         } else {
-          file.receiveStripe(stream, range, output);
+          file.receiveStripe(stream, range);
           schedule.markWritten(range);
         }
         requested.removeFirst();

@@ -76,6 +76,10 @@ final class StripeSchedule {
     }
   }
 
+  synchronized long getPrefixBytes() {
+    return prefixBytes;
+  }
+
   synchronized boolean isComplete() {
     return prefixBytes == sizeBytes;
   }

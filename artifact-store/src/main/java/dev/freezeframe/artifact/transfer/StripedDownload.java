@@ -94,6 +94,7 @@ public final class StripedDownload {
       for (long observedBytes = 0; !schedule.isComplete(); ) {
         long receivedBytes =
             schedule.awaitProgress(observedBytes + PROGRESS_INTERVAL_BYTES, PROGRESS_TIMEOUT);
+        file.completePrefix(schedule.getPrefixBytes());
         observer.onWritten(receivedBytes - observedBytes);
         observedBytes = receivedBytes;
         addRoutesIfSlow(receivedBytes);

@@ -52,6 +52,39 @@ class BundleSaveTest extends TransferFixture {
   }
 
   @Test
+  void sendsNothingThatThePeerHasUnlessItsCopyIsCorrupt() throws Exception {
+    Path file = writeFile("file", LARGE_BYTES);
+    Bundle bundle = holder.saveTree(file, Optional.of(peer));
+    assertThat(peer.receivedBytes).hasValue(LARGE_BYTES);
+
+    consumer.saveTree(file, Optional.of(peer));
+    assertThat(peer.receivedBytes).hasValue(LARGE_BYTES);
+
+    Files.writeString(
+        peer.store.getBlobFile(bundle.getEntries(0).getFile()), "damage", StandardOpenOption.WRITE);
+    consumer.saveTree(file, Optional.of(peer));
+    assertThat(peer.receivedBytes).hasValue(2 * LARGE_BYTES);
+    assertThat(peer.containsBundle(bundle)).isTrue();
+  }
+
+  @Test
+  void aPeerRefusesACopyThatWasDamagedAfterItsHashAndTheProducerDiscardsIt() throws Exception {
+    try (var writer = new BundleWriter(holder.store, holder.pins);
+        BundleUpload upload =
+            holder.client.startUpload(
+                peer.address, holder.address, List.of(), holder.putRequest, holder.uploadTimeout)) {
+      Digest digest = writer.addFile(writeFile("file", LARGE_BYTES), LARGE_BYTES);
+      Files.writeString(holder.store.getBlobFile(digest), "damage", StandardOpenOption.WRITE);
+      Bundle bundle = Bundle.newBuilder().setId("bundle").addBlobs(digest).build();
+
+      assertThatThrownBy(() -> writer.pinBundle(bundle, upload))
+          .hasMessageContaining(Digests.toHex(digest));
+      assertThat(holder.store.containsBlob(digest)).isFalse();
+      assertThat(peer.store.containsBlob(digest)).isFalse();
+    }
+  }
+
+  @Test
   void copiesAFileThatHasAnotherLink() throws Exception {
     Path file = writeFile("file", LARGE_BYTES);
     Path link = Files.createLink(directory.resolve("link"), file);

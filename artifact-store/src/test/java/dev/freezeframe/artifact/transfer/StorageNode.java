@@ -50,6 +50,10 @@ final class StorageNode implements RpcServer, Closeable {
   final AtomicInteger blobRequestCount = new AtomicInteger();
   final AtomicInteger forwardingRequestCount = new AtomicInteger();
   final AtomicLong sentBytes = new AtomicLong();
+
+  /** The content of the blobs that were uploaded to this node. */
+  final AtomicLong receivedBytes = new AtomicLong();
+
   volatile boolean busy;
   volatile Duration uploadTimeout = Duration.ofMinutes(1);
   volatile PutRequest putRequest = PutRequest.getDefaultInstance();
@@ -185,6 +189,7 @@ final class StorageNode implements RpcServer, Closeable {
                   request,
                   new ObservedStream(
                       stream,
+                      receivedBytes,
                       length -> {
                         sentBytes.addAndGet(length);
                         if (length == Digests.CHUNK_BYTES) {
@@ -203,7 +208,8 @@ final class StorageNode implements RpcServer, Closeable {
     pins.close();
   }
 
-  private record ObservedStream(RpcStream stream, ProgressObserver observer) implements RpcStream {
+  private record ObservedStream(
+      RpcStream stream, AtomicLong receivedBytes, ProgressObserver observer) implements RpcStream {
     @Override
     public InputStream getInputStream() {
       return stream.getInputStream();
@@ -217,6 +223,7 @@ final class StorageNode implements RpcServer, Closeable {
 
     @Override
     public void receiveChunks(long byteCount, ChunkHandler consumer) throws IOException {
+      receivedBytes.addAndGet(byteCount);
       stream.receiveChunks(byteCount, consumer);
     }
 
