@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.freezeframe.api.task.TaskExplanation;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -152,13 +151,14 @@ class ActionCacheIT {
         """
         #include <signal.h>
         #include <stdio.h>
+        #include <sys/syscall.h>
         #include <unistd.h>
         static void ignore_signal(int number) {}
         int main(void) {
           sigaction(SIGALRM, &(struct sigaction){.sa_handler = ignore_signal}, NULL);
           ualarm(200, 200);
           int count = 0;
-          while (count < 100000 && access("/", F_OK) == 0) count++;
+          while (count < 100000 && syscall(SYS_faccessat, 0, "/", F_OK) == 0) count++;
           ualarm(0, 0);
           printf("%d", count);
         }
@@ -179,7 +179,6 @@ class ActionCacheIT {
   }
 
   @Test
-  @KnownIssue("outside-signal-fails-observed-call")
   void signalFromOutsideTheTaskFailsNoObservedCall() throws IOException {
     project.writeFile(
         "signaled.c",

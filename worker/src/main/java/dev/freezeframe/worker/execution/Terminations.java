@@ -103,7 +103,7 @@ final class Terminations {
     // Without an exit code the sandbox may not have exited, and the recorder would block.
     if (termination.getCause() == Termination.Cause.LOST
         || !termination.hasExitCode()
-        || !recorder.mayHaveFailedCall(termination.getExitCode() - SIGNAL_EXIT_CODE_BASE)) {
+        || !recorder.mayHaveFailedCall()) {
       return termination;
     }
     return termination.toBuilder()

@@ -16,11 +16,15 @@ public final class RootDirectory implements AutoCloseable {
   private static final int RESOLVE_IN_ROOT = 0x10;
   private static final int AT_SYMLINK_NOFOLLOW = 0x100;
   private static final int AT_NO_AUTOMOUNT = 0x800;
+  private static final int S_IFMT = 0xF000;
+  private static final int S_IFIFO = 0x1000;
+  private static final int STATX_TYPE = 0x1;
   private static final int STATX_CTIME = 0x80;
   private static final int STATX_INO = 0x100;
 
   // The layout of struct statx.
   private static final long STATUS_BYTES = 256;
+  private static final long MODE_OFFSET = 28;
   private static final long INODE_OFFSET = 32;
   private static final long CHANGE_TIME_OFFSET = 96;
 
@@ -55,7 +59,7 @@ public final class RootDirectory implements AutoCloseable {
             directory.getNumber(),
             pathBuffer.address(),
             flags,
-            STATX_CTIME | STATX_INO,
+            STATX_TYPE | STATX_CTIME | STATX_INO,
             status.address());
     if (result < 0) {
       return Optional.empty();
@@ -64,6 +68,12 @@ public final class RootDirectory implements AutoCloseable {
         status.get(JAVA_LONG, CHANGE_TIME_OFFSET) * 1_000_000_000
             + status.get(JAVA_INT, CHANGE_TIME_OFFSET + Long.BYTES);
     return Optional.of(new FileVersion(status.get(JAVA_LONG, INODE_OFFSET), changeTimeNanos));
+  }
+
+  /** Follows links, like {@link #findVersion}. */
+  public boolean isFifo(String path) {
+    return findVersion(path, /* followsLink= */ true).isPresent()
+        && (status.get(JAVA_INT, MODE_OFFSET) & S_IFMT) == S_IFIFO;
   }
 
   /** Opens a file for reading. Returns nothing if there is none at {@code path}. */

@@ -42,6 +42,9 @@ public final class SeccompListener {
 
   private final MemorySegment pollRequest;
 
+  private boolean hasReceivedCall;
+  private long interruptedCallCount;
+
   public SeccompListener(Descriptor descriptor, AttachmentCounter attachments) {
     this.attachments = attachments;
     this.descriptor = descriptor;
@@ -74,18 +77,23 @@ public final class SeccompListener {
    */
   public boolean continueCall() {
 
-    return invokeIoctl(IOCTL_SEND, response);
+    return sendResponse(response);
   }
 
   /** Like {@link #continueCall}, but the call fails as if the kernel did not have it. */
   public boolean refuseCall() {
     refusal.set(JAVA_LONG, 0, getId());
-    return invokeIoctl(IOCTL_SEND, refusal);
+    return sendResponse(refusal);
   }
 
   /** Returns whether the caller still waits for {@link #continueCall}. */
   public boolean isCallPending() {
     return invokeIoctl(IOCTL_ID_VALID, response);
+  }
+
+  /** Counts the calls, up to the last received one, that a signal or a stop has withdrawn. */
+  public long getInterruptedCallCount() {
+    return interruptedCallCount;
   }
 
   /** The calls of one filter have consecutive IDs, including those that were never received. */
@@ -126,14 +134,23 @@ public final class SeccompListener {
         != 0) {
       return false;
     }
+    long expectedId = getId() + 1;
     for (int index = 0; index < words.length; index++) {
       words[index] = notification.getAtIndex(JAVA_LONG, index);
       // The kernel requires a zeroed buffer.
       notification.setAtIndex(JAVA_LONG, index, 0);
     }
+    interruptedCallCount += hasReceivedCall ? getId() - expectedId : 0;
+    hasReceivedCall = true;
     response.set(JAVA_LONG, 0, getId());
     attachments.inspectCall(this);
     return true;
+  }
+
+  private boolean sendResponse(MemorySegment answer) {
+    boolean isPending = invokeIoctl(IOCTL_SEND, answer);
+    interruptedCallCount += isPending ? 0 : 1;
+    return isPending;
   }
 
   private boolean invokeIoctl(long request, MemorySegment argument) {

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.observation;
 
 import dev.freezeframe.action.DigestSource;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.worker.linux.InterruptedCalls;
 import dev.freezeframe.worker.linux.ProcessMemory;
 import dev.freezeframe.worker.linux.RootDirectory;
 import dev.freezeframe.worker.linux.SeccompFilter;
@@ -52,7 +53,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private final Lock recordingLock = new ReentrantLock();
 
   private final SequencedMap<FileAccess, FileAccess.Lookup> accesses = new LinkedHashMap<>();
-  private final SignalInterruptions interruptions = new SignalInterruptions();
+
   private final RootPaths rootPaths;
   private final DirectoryCopyUp copyUp;
   private final WorkingDirectoryCache workingDirectory = new WorkingDirectoryCache();
@@ -60,6 +61,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private final PurityMonitor purity = new PurityMonitor();
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
+  private boolean hasInterruptedCall;
   private volatile Set<String> replacedPaths = Set.of();
   private volatile Optional<AllocationObserver> allocations = Optional.empty();
 
@@ -101,9 +103,15 @@ public final class AccessRecorder implements SystemCallHandler {
     recordingLock.lock();
     try {
       incompletenessReason = Optional.empty();
+      var interruptions = new InterruptedCalls(listener, this::findInterruptionCause);
       while (listener.receiveCall()) {
-        handleCall(listener);
+        if (interruptions.inspectCall()) {
+          listener.continueCall();
+        } else {
+          handleCall(listener);
+        }
       }
+      hasInterruptedCall = interruptions.mayHaveFailedCall();
     } finally {
       if (arguments != null) {
         arguments.root().close();
@@ -169,15 +177,11 @@ public final class AccessRecorder implements SystemCallHandler {
    * Returns whether the recording may have failed a call with {@code EINTR} or {@code EBUSY}, or
    * has damaged a directory, in which case the task has to run again without it. The sandbox must
    * have exited.
-   *
-   * @param exitSignal the signal that ended the command, and not positive if none did
    */
-  public boolean mayHaveFailedCall(int exitSignal) {
+  public boolean mayHaveFailedCall() {
     recordingLock.lock();
     try {
-      return hasRequestedListener
-          || copyUp.hasDamagedDirectory()
-          || interruptions.mayHaveFailedCall(exitSignal);
+      return hasRequestedListener || copyUp.hasDamagedDirectory() || hasInterruptedCall;
     } finally {
       recordingLock.unlock();
     }
@@ -234,10 +238,38 @@ public final class AccessRecorder implements SystemCallHandler {
       }
       return;
     }
-    interruptions.recordContinuedCall(listener.getId());
+
     if (failure.isPresent() && incompletenessReason.isEmpty()) {
       incompletenessReason = failure;
     }
+  }
+
+  /** Of the observed calls, only {@code connect} and the open of a FIFO wait for a signal. */
+  private InterruptedCalls.Cause findInterruptionCause(int number, long[] values)
+      throws IOException {
+    Optional<ObservedCall> call = ObservedCall.findCall(number);
+    if (call.isEmpty()) {
+      return InterruptedCalls.Cause.CALL;
+    }
+    boolean mayBlock =
+        switch (call.get()) {
+          case CONNECT -> true;
+          case CREAT, OPEN -> mayBeFifo(CallArguments.AT_FDCWD, values[0]);
+          case OPENAT, OPENAT2 -> mayBeFifo((int) values[0], values[1]);
+          default -> false;
+        };
+    return mayBlock ? InterruptedCalls.Cause.EITHER : InterruptedCalls.Cause.FILTER;
+  }
+
+  private boolean mayBeFifo(int directoryNumber, long pathAddress) throws IOException {
+    if (arguments == null || mayHaveChangedMounts) {
+      return true;
+    }
+    workingDirectory.invalidateDirectory();
+    String path = arguments.memory().readString(arguments.listener().getThreadId(), pathAddress);
+    Optional<String> resolved = arguments.resolvePath(directoryNumber, path);
+    workingDirectory.invalidateDirectory();
+    return resolved.filter(arguments.root()::isFifo).isPresent();
   }
 
   /** A ring can access files unobserved. The programs of CMake work the same without one. */
@@ -266,14 +298,14 @@ public final class AccessRecorder implements SystemCallHandler {
     ObservedCall call = knownCall.get();
     workingDirectory.beginCall(call, listener.getThreadId());
     switch (call) {
-      case RT_SIGACTION -> interruptions.handleSignalAction(arguments);
+
       // libseccomp tests for the flag with a null program.
       case SECCOMP ->
           hasRequestedListener |=
               (arguments.getInteger(1) & SECCOMP_FILTER_FLAG_NEW_LISTENER) != 0
                   && listener.getArgument(2) != 0;
       case RENAME, RENAMEAT, RENAMEAT2 -> prepareRename(call, arguments, listener.getThreadId());
-      default -> interruptions.recordSignalSource(call, arguments);
+      default -> {}
     }
     if (incompletenessReason.isPresent()
         && (mayHaveChangedMounts || accesses.size() >= MAX_ACCESS_COUNT)) {

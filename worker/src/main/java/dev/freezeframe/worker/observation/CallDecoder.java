@@ -101,27 +101,7 @@ final class CallDecoder {
       case LINKAT ->
           addHardLink(arguments.readPathAt(0), arguments.readPathAt(2), arguments.getInteger(4));
       case CONNECT -> LocalServers.checkConnection(arguments);
-      case CLONE,
-          CLONE3,
-          EXIT_GROUP,
-          FCHDIR,
-          KILL,
-          PIDFD_SEND_SIGNAL,
-          FALLOCATE,
-          FCNTL,
-          IOCTL,
-          MQ_NOTIFY,
-          PRCTL,
-          PRLIMIT64,
-          PTRACE,
-          RT_SIGACTION,
-          RT_SIGQUEUEINFO,
-          RT_TGSIGQUEUEINFO,
-          SECCOMP,
-          SETRLIMIT,
-          TGKILL,
-          TIMER_CREATE,
-          TKILL -> {}
+      case EXIT_GROUP, FALLOCATE, FCHDIR, PTRACE, SECCOMP -> {}
       case CHROOT,
           FSMOUNT,
           IO_URING_SETUP,

@@ -1,12 +1,14 @@
 package dev.freezeframe.worker.observation;
 
 import dev.freezeframe.worker.linux.AttachmentCounter;
+import dev.freezeframe.worker.linux.InterruptedCalls;
 import dev.freezeframe.worker.linux.SeccompFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The system calls that take a path or give access to files in another way, with their numbers on
@@ -91,39 +93,22 @@ enum ObservedCall {
   FALLOCATE(285, 47),
   // For the AttachmentCounter.
   PTRACE(101, 117),
-  // To detect that the filter has failed a call.
-  CLONE(56, 220),
-  CLONE3(435, 435),
+  // For the WorkingDirectoryCache.
   EXIT_GROUP(231, 94),
-  FCNTL(72, 25),
-  IOCTL(16, 29),
-  KILL(62, 129),
-  MQ_NOTIFY(244, 184),
-  PIDFD_SEND_SIGNAL(424, 424),
-  PRCTL(157, 167),
-  PRLIMIT64(302, 261),
-  RT_SIGACTION(13, 134),
-  RT_SIGQUEUEINFO(129, 138),
-  RT_TGSIGQUEUEINFO(297, 240),
-  SECCOMP(317, 277),
-  SETRLIMIT(160, 164),
-  TGKILL(234, 131),
-  TIMER_CREATE(222, 107),
-  TKILL(200, 130);
 
-  private static final int F_SETSIG = 10;
-  private static final int PR_SET_PDEATHSIG = 1;
-  private static final int RLIMIT_CPU = 0;
-
-  /** Unlocks a new pseudo-terminal. */
-  private static final int TIOCSPTLCK = 0x40045431;
+  // To detect that the filter has refused another listener.
+  SECCOMP(317, 277);
 
   private static final List<ObservedCall> EXISTING_CALLS =
       Arrays.stream(values()).filter(call -> call.number >= 0).toList();
   private static final List<Optional<ObservedCall>> CALLS_BY_NUMBER = indexCalls();
 
   static final SeccompFilter FILTER =
-      new SeccompFilter(EXISTING_CALLS.stream().map(ObservedCall::createRule).toList());
+      new SeccompFilter(
+          Stream.concat(
+                  EXISTING_CALLS.stream().map(ObservedCall::createRule),
+                  InterruptedCalls.RULES.stream())
+              .toList());
 
   private final int number;
 
@@ -152,19 +137,6 @@ enum ObservedCall {
     return switch (this) {
       case FALLOCATE -> new SeccompFilter.Rule(number, 1, AllocationObserver.ALLOCATING_MODES);
       case PTRACE -> AttachmentCounter.RULE;
-      case KILL, PIDFD_SEND_SIGNAL, RT_SIGQUEUEINFO, TKILL ->
-          new SeccompFilter.Rule(number, 1, SignalInterruptions.USER_SIGNALS);
-      case RT_TGSIGQUEUEINFO, TGKILL ->
-          new SeccompFilter.Rule(number, 2, SignalInterruptions.USER_SIGNALS);
-      case CLONE ->
-          new SeccompFilter.Rule(
-              number, 0, SignalInterruptions.USER_SIGNALS, SignalInterruptions.EXIT_SIGNAL_MASK);
-      case FCNTL -> new SeccompFilter.Rule(number, 1, List.of(F_SETSIG));
-      case IOCTL -> new SeccompFilter.Rule(number, 1, List.of(TIOCSPTLCK));
-      case PRCTL -> new SeccompFilter.Rule(number, 0, List.of(PR_SET_PDEATHSIG));
-      case PRLIMIT64 -> new SeccompFilter.Rule(number, 1, List.of(RLIMIT_CPU));
-      case SETRLIMIT -> new SeccompFilter.Rule(number, 0, List.of(RLIMIT_CPU));
-      case RT_SIGACTION -> new SeccompFilter.Rule(number, 0, SignalInterruptions.HANDLED_SIGNALS);
       default -> new SeccompFilter.Rule(number, 0, List.of());
     };
   }

@@ -151,23 +151,36 @@ class RootObservationTest {
   }
 
   @Test
-  void detectsACallThatATimerMayHaveFailed() throws Exception {
+  void signalsOfAShellFailNoCallAndStillEndItsRead() throws Exception {
+    ObservedBuild.Execution execution =
+        build.launchCommand(
+            """
+            for index in $(seq 300); do : & test -e a || echo failed; done; wait
+            mkfifo ready; exec 3<>ready; trap : CHLD
+            (until grep -q '^0 ' /proc/$$/syscall || grep -q '^63 ' /proc/$$/syscall; do :; done) &
+            read -r status <&3 || echo interrupted
+            """);
+
+    assertThat(execution.task().waitForOutput()).isEqualTo("interrupted\n");
+    assertThat(execution.recorder().mayHaveFailedCall()).isFalse();
+  }
+
+  @Test
+  void signalStillEndsTheOpenOfAFifo() throws Exception {
     String program =
         """
         import os, signal
+        os.mkfifo("fifo")
         signal.signal(signal.SIGALRM, lambda *_: None)
         signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
-        while os.access("a", os.R_OK): pass
+        for _ in range(5000): assert os.access("a", os.R_OK)
+        import ctypes
+        print(ctypes.CDLL(None).open(b"fifo", os.O_RDONLY))
         signal.setitimer(signal.ITIMER_REAL, 0)
-        os.stat("b")
         """;
-    ObservedBuild.Execution interrupted = build.launchCommand("python3 -c '" + program + "'");
-    ObservedBuild.Execution plain = build.launchCommand("cat a | cat");
-    interrupted.task().waitForOutput();
-    plain.task().waitForOutput();
 
-    assertThat(interrupted.recorder().mayHaveFailedCall(0)).isTrue();
-    assertThat(plain.recorder().mayHaveFailedCall(0)).isFalse();
+    assertThat(build.launchCommand("python3 -c '" + program + "'").task().waitForOutput())
+        .isEqualTo("-1\n");
   }
 
   /** Each {@code source} makes the kernel or another process send {@code signal} once or more. */
@@ -185,19 +198,43 @@ class RootObservationTest {
         "SIGUSR2 | use_clone3_exit_signal()",
         "SIGINT  | type_interrupts()"
       })
-  void detectsACallThatAnySignalHasFailed(
-      String signal, String source, @TempDir Path programDirectory) throws Exception {
-    Path program =
-        TestPrograms.compileProgram(
-            programDirectory,
-            "interrupt_call",
-            "-DSIGNAL=%s '-DSOURCE=%s'".formatted(signal, source));
-    build.createFiles("cp " + program + " program");
+  void noSignalFailsACall(String signal, String source, @TempDir Path programDirectory)
+      throws Exception {
+    ObservedBuild.Execution execution =
+        launchInterruptedProgram(
+            programDirectory, "-DSIGNAL=%s '-DSOURCE=%s'".formatted(signal, source));
 
-    ObservedBuild.Execution execution = build.launchCommand("./program");
+    assertThat(execution.task().waitForOutput()).isEqualTo("no failure\n");
+    assertThat(execution.recorder().mayHaveFailedCall()).isFalse();
+  }
+
+  /** One signal interrupts the {@code rt_sigreturn} of the other's handler. */
+  @Test
+  void nestedSignalsFailNoCall(@TempDir Path programDirectory) throws Exception {
+    ObservedBuild.Execution execution =
+        launchInterruptedProgram(
+            programDirectory, "-DSIGNAL=SIGUSR1 '-DSOURCE=start_two_timers()' -DSIGNAL_COUNT=2000");
+
+    assertThat(execution.task().waitForOutput()).isEqualTo("no failure\n");
+    assertThat(execution.recorder().mayHaveFailedCall()).isFalse();
+  }
+
+  @Test
+  void detectsAFailedCallWhoseNumberIsUnknown(@TempDir Path programDirectory) throws Exception {
+    ObservedBuild.Execution execution =
+        launchInterruptedProgram(
+            programDirectory,
+            "-DSIGNAL_COUNT=1000000 '-DCALL=syscall(SYS_faccessat, AT_FDCWD, \".\", F_OK)'");
 
     assertThat(execution.task().waitForOutput()).isEqualTo("EINTR\n");
-    assertThat(execution.recorder().mayHaveFailedCall(0)).isTrue();
+    assertThat(execution.recorder().mayHaveFailedCall()).isTrue();
+  }
+
+  private ObservedBuild.Execution launchInterruptedProgram(Path directory, String options)
+      throws Exception {
+    build.createFiles(
+        "cp " + TestPrograms.compileProgram(directory, "interrupt_call", options) + " program");
+    return build.launchCommand("./program");
   }
 
   @Test
@@ -211,7 +248,7 @@ class RootObservationTest {
             """);
     execution.task().waitForOutput();
 
-    assertThat(execution.recorder().mayHaveFailedCall(/* exitSignal= */ 6)).isFalse();
+    assertThat(execution.recorder().mayHaveFailedCall()).isFalse();
   }
 
   /** Like libuv, the program goes on without a ring. */

@@ -1,4 +1,5 @@
-/* Calls access until a handler for SIGNAL fails it. The expression SOURCE causes those signals. */
+/* Repeats CALL until it fails, or SIGNAL_COUNT handlers for SIGNAL have run. The expression SOURCE
+ * causes those signals. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -16,9 +17,21 @@
 #define SOURCE start_timer()
 #endif
 
-static pid_t child_pid;
+#ifndef SIGNAL_COUNT
+#define SIGNAL_COUNT 40
+#endif
 
-static void handle_signal(int signal_number) { (void)signal_number; }
+#ifndef CALL
+#define CALL access(".", F_OK)
+#endif
+
+static pid_t child_pid;
+static volatile sig_atomic_t signal_count;
+
+static void handle_signal(int signal_number) {
+  (void)signal_number;
+  signal_count++;
+}
 
 /* Returns 0 in the parent. The child gets 1 after each further 100 microseconds. */
 static int wait_in_child(void) {
@@ -105,16 +118,22 @@ void use_clone_exit_signal(void) { start_exiting_children(call_clone); }
 
 void use_clone3_exit_signal(void) { start_exiting_children(call_clone3); }
 
+void start_two_timers(void) {
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = handle_signal}, NULL);
+  ualarm(310, 310);
+  start_timer();
+}
+
 int main(void) {
   setsid();
   sigaction(SIGNAL, &(struct sigaction){.sa_handler = handle_signal}, NULL);
   SOURCE;
-  while (access(".", F_OK) == 0) continue;
-  int error_number = errno;
+  int error_number = 0;
+  while (signal_count < SIGNAL_COUNT && error_number == 0) error_number = CALL == 0 ? 0 : errno;
   sigset_t signals;
   sigfillset(&signals);
   sigprocmask(SIG_BLOCK, &signals, NULL);
   if (child_pid > 0) kill(child_pid, SIGKILL);
-  puts(error_number == EINTR ? "EINTR" : "other");
+  puts(error_number == 0 ? "no failure" : error_number == EINTR ? "EINTR" : "other");
   return 0;
 }
