@@ -43,3 +43,24 @@ Three wrong results remained, and two of the decisions above were reversed.
 now waits 5 s for its remaining processes, and fails if one goes on and an output has changed. A job that first writes after those 5 s is still killed,
 with a notice in the log. Failing every task that leaves a process would refuse daemons and `{ sleep 600; kill $work; } >/dev/null 2>&1 &`, which the
 reference allows, and waiting for them would never end. No inspection tells those from a job that is going to write.
+
+## Servers must end too
+
+Two wrong results remained. A Ninja edge killed a redirected server at once, and lost a line that was due after 2 s. A workflow task lost one that
+was due after more than 30 s. For any wait, a server that writes just afterwards makes the same calls until then as one that never writes, so a rule
+must fail both or kill both.
+
+| Rule | Closes | Breaks | Verdict |
+| --- | --- | --- | --- |
+| Give edges the workflow's wait for timeouts of up to 30 s | The 2 s case only | Nothing | Kept for daemons |
+| Fail if a timeout of over 30 s is pending | One long timeout, but neither several short ones nor `alarm` | By reasoning, every JVM and PostgreSQL | Not built |
+| Every process must end | Everything | Tools that start a daemon unasked: Gradle, `gpg`, `sccache` | Not built |
+| Every process must end, except a daemon | Everything that is still in the task's session or directories | `server >/dev/null 2>&1 & run-tests` in a task with outputs | Chosen |
+
+This reverses [an earlier decision](bugs/idle-server-killed-before-output.md), which held that failure to be worse than the loss. The failure names the
+process and a remedy of one line, which a server with open streams needed already. The loss was silent. A daemon is recognized by two facts of the
+kernel, its session and its working directory. One that writes late through an absolute path remains a known issue. Advancing its clocks
+until its timers are spent would narrow that further, and was not tried.
+
+`sccache` is exempt from the wait by name, because each compile starts its own and would take at least 5 s longer. No real `sccache`, Gradle or
+`gpg-agent` was run for this change; the tests use Python programs that call `setsid` and `chdir`.

@@ -11,6 +11,7 @@
 - **Tried and undone:** Failing the task if an idle server still has any timeout pending. That caught a `select` with a timeout of 100 s, and let a bare `accept` pass. But it also failed
   tasks that left `python3 -m http.server`, a Node.js server or the JDK's `jwebserver`, which write nothing. `server >/dev/null 2>&1 & run-tests` is common, and testers had reported such
   failures as bugs (`idle-server-fails-task`), so this is worse than the bug.
+- **Later:** [Only daemons are still killed](../background-processes.md#servers-must-end-too), which is `idle-daemon-killed-before-output`.
 - **Left to try:** Nothing. For any time that the worker waits, a server that writes just afterwards and one that never writes can make the same calls until then. So a rule must
   fail both, wait for both forever, or kill both. A longer wait only moves the bound.
 - **Test:** `DeclaredPathsIT#aTaskDoesNotSucceedBeforeItsIdleServerHasWritten`, `BackgroundProcessTest#doesNotMistakeAJobWithASocketForAnIdleServer`.

@@ -71,7 +71,6 @@ class DeclaredPathsIT {
   }
 
   @Test
-  @KnownIssue("idle-server-killed-before-output")
   void aTaskDoesNotSucceedBeforeALongTimeoutOfItsIdleServerHasExpired() {
     expectCompleteOutputOrFailure(
         """
@@ -79,6 +78,19 @@ class DeclaredPathsIT {
         server = socket.create_server(("127.0.0.1", 0))
         select.select([server], [], [], 45)
         open("rows", "a").write("last\\n")'\
+        """);
+  }
+
+  @Test
+  @KnownIssue("idle-daemon-killed-before-output")
+  void aTaskDoesNotSucceedBeforeALongTimeoutOfItsDaemonHasExpired() {
+    expectCompleteOutputOrFailure(
+        """
+        python3 -c 'import os, select, socket
+        path = os.path.abspath("rows"); os.setsid(); os.chdir("/")
+        server = socket.create_server(("127.0.0.1", 0))
+        select.select([server], [], [], 45)
+        open(path, "a").write("last\\n")'\
         """);
   }
 

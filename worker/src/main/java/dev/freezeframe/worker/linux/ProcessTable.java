@@ -29,6 +29,11 @@ public final class ProcessTable {
     return (int) SystemCall.GETPGID.tryInvoke(pid);
   }
 
+  /** Returns whether {@code pid} is in the session of this process, as a task initially is. */
+  public static boolean isInOwnSession(int pid) {
+    return SystemCall.GETSID.tryInvoke(pid) == SystemCall.GETSID.tryInvoke(0);
+  }
+
   /** Returns {@code rootPids} and their descendants, parents first. */
   public List<Integer> listTrees(List<Integer> rootPids) {
     List<Integer> pids = new ArrayList<>(rootPids);

@@ -17,7 +17,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Tells the background jobs that only wait for a client from those that may still do work. */
+/**
+ * Tells the background jobs that may be killed from those that may still write a result.
+ *
+ * <p>No inspection shows what a server does after its next timeout. So a server counts as finished
+ * only if it is a daemon, which has separated itself from the task.
+ */
 final class BackgroundJobs {
   /** These write only to files that they have open already. */
   private static final Set<String> COPYING_PROGRAMS = Set.of("cat", "tail", "tee");
@@ -27,6 +32,7 @@ final class BackgroundJobs {
   /** A server that sleeps between nonblocking calls of {@code accept} wakes at least this often. */
   private static final Duration MAX_ACCEPT_INTERVAL = Duration.ofSeconds(5);
 
+  private final OutputFiles files;
   private final ProcessTable table = new ProcessTable();
   private final Set<Path> listeningSockets = OpenFile.listListeningSockets();
 
@@ -36,13 +42,15 @@ final class BackgroundJobs {
   /** Whether a job other than a server could be woken by the end of a pipe. */
   private boolean hasPossibleReader;
 
-  private BackgroundJobs() {
+  private BackgroundJobs(OutputFiles files) {
+    this.files = files;
     boundSockets.addAll(OpenFile.listUnconnectedUdpSockets());
   }
 
-  /** Returns those of {@code rootPids} that are no server and may still write something new. */
-  static List<Integer> listUnfinishedJobs(List<Integer> rootPids) throws IOException {
-    var jobs = new BackgroundJobs();
+  /** Returns those of {@code rootPids} that are no daemon and may still write something new. */
+  static List<Integer> listUnfinishedJobs(List<Integer> rootPids, OutputFiles files)
+      throws IOException {
+    var jobs = new BackgroundJobs(files);
     for (int pid : rootPids) {
       jobs.hasPossibleReader |= !jobs.readProgramName(pid).equals("sleep") && !jobs.isServer(pid);
     }
@@ -64,8 +72,11 @@ final class BackgroundJobs {
         .max(Comparator.naturalOrder());
   }
 
-  /** Includes the parent of servers, such as a shell or {@code npm start}. */
+  /** Includes a daemon that is the parent of servers, such as a shell. */
   private boolean isServer(int pid) throws IOException {
+    if (!files.isDaemon(pid)) {
+      return false;
+    }
     if (isListening(pid)) {
       return true;
     }

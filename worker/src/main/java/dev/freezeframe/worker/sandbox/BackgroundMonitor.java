@@ -32,7 +32,7 @@ final class BackgroundMonitor {
   private static final Duration MAX_IDLE_CPU_TIME = GRACE_PERIOD.dividedBy(50);
 
   /**
-   * How long a job that has redirected both streams may take to end or to become an idle server.
+   * How long a job that has redirected both streams may take to end or to become an idle daemon.
    */
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(30);
 
@@ -119,7 +119,7 @@ final class BackgroundMonitor {
 
   /**
    * A job can open an output later, so its descriptors do not show that it has finished. Only idle
-   * servers may be killed without failing the task, and only after the timeouts of at most {@link
+   * daemons may be killed without failing the task, and only after the timeouts of at most {@link
    * #JOB_TIMEOUT} that were pending when they became idle have expired.
    */
   private SandboxExit waitForRemainingJobs() throws IOException, InterruptedException {
@@ -141,7 +141,7 @@ final class BackgroundMonitor {
                   previousUsage,
                   MAX_IDLE_CPU_TIME.multipliedBy(
                       Math.ceilDiv(period.toNanos(), GRACE_PERIOD.toNanos())))
-              && BackgroundJobs.listUnfinishedJobs(rootPids).isEmpty()
+              && BackgroundJobs.listUnfinishedJobs(rootPids, files).isEmpty()
               && rootPids.equals(sandbox.listRootPids());
       Optional<SandboxExit> openOutput = findIncompleteOutput();
       boolean hasChangedOutput = !files.readOutputStatuses().equals(initialStatuses);
@@ -179,12 +179,15 @@ final class BackgroundMonitor {
   }
 
   /**
-   * Waits for the jobs of a Ninja edge, but not until its servers are idle. Other edges can reach a
-   * server such as sccache, which would then write their outputs into the overlay of this one.
+   * Waits for the jobs of a Ninja edge, and then for its daemons. The exception is sccache, of
+   * which every compile starts one for itself, and which has written its outputs when it replies.
    */
   private SandboxExit waitForBuildJobs() throws IOException, InterruptedException {
     if (!waitUntil(this::areJobsFinished, executionTime.plus(JOB_TIMEOUT))) {
       return describeJobTimeout(describeProcesses(listPids()));
+    }
+    if (sandbox.listRootPids().stream().anyMatch(this::mayWriteAfterTimeout)) {
+      return waitForRemainingJobs();
     }
     if (!sandbox.listRootPids().isEmpty()) {
       files.log().appendNotice("ending the background processes " + describeProcesses(listPids()));
@@ -192,11 +195,15 @@ final class BackgroundMonitor {
     return shellExit;
   }
 
+  private boolean mayWriteAfterTimeout(int pid) {
+    return files.isDaemon(pid) && !table.readText(pid, "comm").strip().equals("sccache");
+  }
+
   /** A job that exits during the inspection can leave a child that is not among the roots. */
   private boolean areJobsFinished() throws IOException {
     List<Integer> rootPids = sandbox.listRootPids();
     return rootPids.isEmpty()
-        || (BackgroundJobs.listUnfinishedJobs(rootPids).isEmpty()
+        || (BackgroundJobs.listUnfinishedJobs(rootPids, files).isEmpty()
             && rootPids.equals(sandbox.listRootPids()));
   }
 

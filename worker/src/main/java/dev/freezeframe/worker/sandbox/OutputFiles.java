@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.worker.linux.OpenFile;
+import dev.freezeframe.worker.linux.ProcessTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -46,6 +47,24 @@ record OutputFiles(SandboxSpecification specification, Path workingDirectory, Lo
   /** Returns whether the task is a Ninja edge. The tests of a build declare no outputs. */
   boolean hasBuildOutputs() {
     return savesUndeclaredFiles() && !specification.outputs().isEmpty();
+  }
+
+  /**
+   * Returns whether {@code pid} has left both the task's session and its directories, as {@code
+   * daemon(3)} does. Of a process that forbids inspection, only the session is known.
+   */
+  boolean isDaemon(int pid) {
+    if (ProcessTable.isInOwnSession(pid)) {
+      return false;
+    }
+    Set<Object> keys = new HashSet<>();
+    Stream.concat(Stream.of(workingDirectory), listSavedDirectories().stream())
+        .forEach(path -> findFileKey(pid, path).ifPresent(keys::add));
+    try {
+      return !isInDirectory(pid, Files.readSymbolicLink(Path.of("/proc/" + pid + "/cwd")), keys);
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   /** Returns a value that differs after any change to the outputs in the private directory. */

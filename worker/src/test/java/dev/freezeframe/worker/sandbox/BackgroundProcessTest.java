@@ -34,6 +34,9 @@ class BackgroundProcessTest {
           + " open(\"ready\", \"w\").close(); time.sleep(600)' >/dev/null 2>&1 &"
           + " until [ -e ready ]; do sleep 0.01; done";
 
+  /** Precedes a program, and makes it a daemon. */
+  private static final String DAEMON = "setsid env --chdir=/ ";
+
   @TempDir private Path directory;
 
   @ParameterizedTest
@@ -155,7 +158,7 @@ class BackgroundProcessTest {
 
   /** The cases run concurrently, because a job that never ends takes the whole timeout. */
   @Test
-  void killsOnlyIdleServersWithoutFailing() throws Exception {
+  void killsOnlyIdleDaemonsWithoutFailing() throws Exception {
     String server =
         "python3 -c 'import socket; server = socket.create_server((\"127.0.0.1\", 0));"
             + " server.accept()'";
@@ -164,16 +167,18 @@ class BackgroundProcessTest {
       for (String job :
           List.of(
               "%s",
-              "(%s; true)",
-              "(%s | tee server.log)",
+              "(%s | tee server.log & )",
               "%s 2>&- | cat",
               "sleep 600 2>&- | %s",
-              "(%s | sed s/a/b/)")) {
-        servers.add(fixture.launchTask(job.formatted(server) + " >/dev/null 2>&1 &"));
+              "(%s | sed s/a/b/ & )")) {
+        servers.add(fixture.launchTask(job.formatted(DAEMON + server) + " >/dev/null 2>&1 &"));
       }
       servers.add(
+          fixture.launchTask(DAEMON + "sh -c '\"$@\"; true' sh " + server + " >/dev/null 2>&1 &"));
+      servers.add(
           fixture.launchTask(
-              "python3 -c 'import socket; server = socket.socket(type=socket.SOCK_DGRAM);"
+              DAEMON
+                  + "python3 -c 'import socket; server = socket.socket(type=socket.SOCK_DGRAM);"
                   + " server.bind((\"127.0.0.1\", 0)); server.recv(1)' >/dev/null 2>&1 &"));
       List<TestTask> unfinishedJobs = new ArrayList<>();
       for (String job :
@@ -182,7 +187,10 @@ class BackgroundProcessTest {
               "( (sleep 600; echo >output) & exec tail -f /dev/null)",
               "( (sleep 600; echo) | (read line; echo >output))",
               "sleep 600 2>&- | (read line; echo >output)",
-              "(" + server + " & sleep 600; echo >output)",
+              "(" + DAEMON + server + " & sleep 600; echo >output)",
+              server + " 600",
+              "setsid " + server + " 600",
+              "env --chdir=/ " + server + " 600",
               "python3 -c 'import time; time.sleep(600)'")) {
         unfinishedJobs.add(fixture.launchTask(job + " >/dev/null 2>&1 &"));
       }
@@ -241,25 +249,38 @@ class BackgroundProcessTest {
   }
 
   @Test
-  void buildEdgeWaitsForItsRedirectedJobButNotForAServer() throws Exception {
+  void buildEdgeWaitsForItsJobsAndServersExceptSccache() throws Exception {
     try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
       Path marker = directory.resolve("marker");
       TestTask writer =
           launchInOverlay(
               fixture, "(sleep 1; echo >output; echo >'%s') >&- 2>&- &".formatted(marker));
       TestTask endlessJob = launchInOverlay(fixture, "(sleep 600; echo >output) >&- 2>&- &");
-      TestTask busyServer =
-          launchInOverlay(
-              fixture,
-              """
-              python3 -c 'import socket, time
-              server = socket.create_server(("127.0.0.1", 0))
-              while True: sum(range(1000000)); time.sleep(0.01)' >/dev/null 2>&1 &
-              """);
+      String server =
+          """
+          %spython3 -c 'import ctypes, select, socket
+          ctypes.CDLL(None).prctl(15, b"%s")
+          select.select([socket.create_server(("127.0.0.1", 0))], [], [], %d)
+          open("%s", "a").write("flushed\\n")' >/dev/null 2>&1 &
+          """;
+      Path report = directory.resolve("report");
+      List<TestTask> lateWriters =
+          List.of(
+              launchInOverlay(fixture, server.formatted("", "server", 2, report)),
+              launchInOverlay(fixture, server.formatted(DAEMON, "server", 2, report)));
+      TestTask sccache = launchInOverlay(fixture, server.formatted(DAEMON, "sccache", 25, report));
+      TestTask endlessServer =
+          launchInOverlay(fixture, server.formatted("", "server", 600, report));
 
       writer.waitForOutput();
       assertThat(marker).exists();
-      assertThat(busyServer.waitForOutput()).contains("ending the background processes");
+      for (TestTask task : lateWriters) {
+        task.waitForOutput();
+      }
+      assertThat(sccache.waitForOutput()).contains("ending the background processes");
+      assertThat(report).hasContent("flushed\nflushed");
+      assertThat(endlessServer.exit().get(5, TimeUnit.MINUTES))
+          .isInstanceOf(SandboxExit.OutputIncomplete.class);
       assertThat(endlessJob.exit().get(5, TimeUnit.MINUTES))
           .isInstanceOf(SandboxExit.OutputIncomplete.class)
           .asString()
@@ -267,7 +288,9 @@ class BackgroundProcessTest {
     }
   }
 
-  /** Each job has the bound UDP socket {@code peer}, and writes the output after its statements. */
+  /**
+   * Each daemon has the bound UDP socket {@code peer}, and writes the output after its statements.
+   */
   private static List<TestTask> launchPythonJobs(LauncherFixture fixture, String... statements)
       throws Exception {
     List<TestTask> tasks = new ArrayList<>();
@@ -276,12 +299,13 @@ class BackgroundProcessTest {
           fixture.launchTask(
               """
               python3 -c 'import os, select, socket, socketserver, threading, time
+              output = os.path.abspath("output"); os.setsid(); os.chdir("/")
               address = ("127.0.0.1", 0)
               tcp = socket.socket(); tcp.bind(address)
               udp = socket.socket(type=socket.SOCK_DGRAM)
               peer = socket.socket(type=socket.SOCK_DGRAM); peer.bind(address)
               %s
-              open("output", "w").write("complete")' >/dev/null 2>&1 &
+              open(output, "w").write("complete")' >/dev/null 2>&1 &
               """
                   .formatted(statement)));
     }
@@ -295,7 +319,7 @@ class BackgroundProcessTest {
       TestTask task =
           fixture.launchTask(
               """
-              python3 -c 'import ctypes, socket
+              setsid env --chdir=/ python3 -c 'import ctypes, socket
               server = socket.create_server(("127.0.0.1", 0))
               ctypes.CDLL(None).prctl(15, b"key-agent")
               ctypes.CDLL(None).prctl(4, 0)
