@@ -45,4 +45,23 @@ These options were rejected by reasoning, and not built:
 - Failing `fallocate` with `EOPNOTSUPP`, so that glibc writes the blocks and `nr_dirtied` counts them, needs a filter on every task again, and breaks the `fallocate` command.
 - `RLIMIT_FSIZE` limits one file of one task, and kills a program that creates a large sparse file.
 
+## Reserving space instead of sampling
+
+The proposal was that an attempt writes only to space that is reserved for it. It was tried by hand on Linux 7.3, with ext4 on loop devices. The
+program took all free space with `posix_fallocate`, ignored a write of 4 MiB, and freed the space again.
+
+| Reservation | Another program fills the disk | The task fills its own space | Needs |
+| --- | --- | --- | --- |
+| A project quota | Not tried: the mount failed, since this kernel has no quota format | | Root, and a dedicated file system, because a quota limits and reserves nothing |
+| A preallocated image for each attempt | The output is complete | **The output is empty, and no trace remains** | Root: `nobody` was refused the loop device, also in a user namespace |
+| A sparse image that is larger than the disk | The write succeeds, and a later `syncfs` still reports the error | An allocation of three times the disk takes no space | Root, likewise |
+
+**Wrong guess:** that a reservation closes both known issues. It only moves the edge at which a write fails unseen, and moves it closer: each task
+would need a size, which no Ninja edge declares. Allocating, formatting, mounting and unmounting an image of 1 GiB took 38 to 48 ms with the four
+commands, of which 13 to 20 ms is the start of four programs (5 trials, load average 66 on 32 cores). A trivial task takes about 5 ms of the worker's CPU time.
+
+The sparse image is the better idea, because it turns a failed write into a failed write-back, which the worker already detects. One image for each
+worker would avoid the cost for each attempt. It was not built: the systemd unit's worker is not root, every byte would pass a second file system,
+and one shortage would damage the files of all attempts in the image.
+
 No further fix is known for a worker that is not root.
