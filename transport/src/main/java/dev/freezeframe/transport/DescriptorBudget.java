@@ -12,7 +12,6 @@ public record DescriptorBudget(long descriptorLimit) {
   private static final int RESERVED_COUNT = 512;
 
   private static final int MAX_HTTP_CONNECTION_COUNT = 16_384;
-  private static final int MAX_OUTBOUND_CONNECTION_COUNT = 4_096;
 
   /** One for its session and one for its calls. */
   private static final int CONNECTIONS_PER_WORKER = 2;
@@ -28,14 +27,14 @@ public record DescriptorBudget(long descriptorLimit) {
     return Math.min(getSharedCount() / 8, MAX_HTTP_CONNECTION_COUNT);
   }
 
-  /** Returns the limit for the coordinator's own calls to workers. */
-  public int getMaxOutboundConnectionCount() {
-    return Math.min(getSharedCount() / 16, MAX_OUTBOUND_CONNECTION_COUNT);
+  /** Returns the limit for the connections from and to workers together. */
+  public int getMaxNodeConnectionCount() {
+    return getSharedCount() - getMaxHttpConnectionCount();
   }
 
+  /** Leaves a sixteenth of the descriptors to the coordinator's own calls to workers. */
   public int getMaxWorkerCount() {
-    return (getSharedCount() - getMaxHttpConnectionCount() - getMaxOutboundConnectionCount())
-        / CONNECTIONS_PER_WORKER;
+    return (getMaxNodeConnectionCount() - getSharedCount() / 16) / CONNECTIONS_PER_WORKER;
   }
 
   private int getSharedCount() {

@@ -3,6 +3,7 @@ package dev.freezeframe.transport.netty;
 import dev.freezeframe.transport.TrafficClass;
 import io.netty.channel.Channel;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Bounds a node's accepted connections of each traffic class. Those of Raft are always admitted.
@@ -27,6 +28,8 @@ final class ConnectionAdmission {
   private final Semaphore dataPermits;
   private final Semaphore refusalPermits = new Semaphore(MAX_REFUSAL_COUNT);
 
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
   ConnectionAdmission(int maxWorkerCount) {
     this.maxWorkerCount = maxWorkerCount;
     controlPermits = new Semaphore(maxWorkerCount);
@@ -49,15 +52,27 @@ final class ConnectionAdmission {
     return tryAcquire(refusalPermits, channel) ? Decision.REFUSE : Decision.CLOSE;
   }
 
+  /** Returns the number of accepted connections, other than those of Raft. */
+  int getConnectionCount() {
+    return connectionCount.get();
+  }
+
   String describeRefusal() {
     return "the replica is at its capacity of %d workers; raise its RLIMIT_NOFILE"
         .formatted(maxWorkerCount);
   }
 
-  private static boolean tryAcquire(Semaphore permits, Channel channel) {
+  private boolean tryAcquire(Semaphore permits, Channel channel) {
     boolean isAcquired = permits.tryAcquire();
     if (isAcquired) {
-      channel.closeFuture().addListener(_ -> permits.release());
+      connectionCount.incrementAndGet();
+      channel
+          .closeFuture()
+          .addListener(
+              _ -> {
+                connectionCount.decrementAndGet();
+                permits.release();
+              });
     }
     return isAcquired;
   }

@@ -48,7 +48,7 @@ public final class NettyTransport implements Transport {
   private final EventLoop controlExecutor;
   private final Map<String, InboundHandshake.Registration> services = new ConcurrentHashMap<>();
   private final ConnectionAdmission admission;
-  private final RpcClient rpcClient = new PooledRpcClient(this);
+  private final PooledRpcClient rpcClient;
   private final RpcDispatcher rpcDispatcher = new RpcDispatcher();
 
   private NettyTransport(
@@ -65,6 +65,13 @@ public final class NettyTransport implements Transport {
     consensusGroup =
         identity.role() == NodeRole.COORDINATOR ? createGroup("consensus-io", 1) : dataGroup;
     controlExecutor = controlGroup.next();
+    if (identity.role() == NodeRole.COORDINATOR) {
+      // A leader calls every worker again and again, so it uses what the workers leave unused.
+      int maxCount = DescriptorBudget.forCurrentProcess().getMaxNodeConnectionCount();
+      rpcClient = new PooledRpcClient(this, () -> maxCount - admission.getConnectionCount());
+    } else {
+      rpcClient = new PooledRpcClient(this);
+    }
     registerService(RpcDispatcher.SERVICE, rpcDispatcher::createSession);
   }
 
@@ -190,6 +197,7 @@ public final class NettyTransport implements Transport {
         decision == ConnectionAdmission.Decision.REFUSE
             ? Optional.of(admission.describeRefusal())
             : Optional.empty();
+    rpcClient.closeExcessConnections();
     SocketOptions.configureInbound(channel, trafficClass);
     channel
         .pipeline()

@@ -2,9 +2,7 @@ package dev.freezeframe.transport.rpc;
 
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.protocol.RpcOpen;
-import dev.freezeframe.transport.DescriptorBudget;
 import dev.freezeframe.transport.NodeAddress;
-import dev.freezeframe.transport.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link RpcClient} with one connection per peer, opened on demand and closed when idle. */
@@ -24,12 +23,15 @@ public final class PooledRpcClient implements RpcClient {
   /** One task may fetch from every other worker, and each TLS connection holds native memory. */
   private static final int MAX_WORKER_CONNECTIONS = 64;
 
+  private static final int EVICTION_DIVISOR = 100;
+
   /** Keeps the handshakes of all workers out of a failover, and apart from each other. */
   private static final long MIN_EAGER_CONNECT_DELAY_MS = 1_500;
 
   private static final long MAX_EAGER_CONNECT_DELAY_MS = 6_000;
 
   private final Transport transport;
+  private final IntSupplier connectionLimit;
   private final Executor idleCheckExecutor;
   private final Map<NodeAddress, ClientSession> sessions = new ConcurrentHashMap<>();
   private final Map<Integer, RpcClient> parallelClients = new ConcurrentHashMap<>();
@@ -39,8 +41,19 @@ public final class PooledRpcClient implements RpcClient {
     this(transport, IDLE_CHECK_INTERVAL);
   }
 
+  /** {@code connectionLimit} may change. See {@link #closeExcessConnections}. */
+  public PooledRpcClient(Transport transport, IntSupplier connectionLimit) {
+    this(transport, IDLE_CHECK_INTERVAL, connectionLimit);
+  }
+
   PooledRpcClient(Transport transport, Duration idleCheckInterval) {
+    this(transport, idleCheckInterval, () -> MAX_WORKER_CONNECTIONS);
+  }
+
+  private PooledRpcClient(
+      Transport transport, Duration idleCheckInterval, IntSupplier connectionLimit) {
     this.transport = transport;
+    this.connectionLimit = connectionLimit;
     idleCheckExecutor =
         CompletableFuture.delayedExecutor(
             idleCheckInterval.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread);
@@ -125,18 +138,18 @@ public final class PooledRpcClient implements RpcClient {
       return existing;
     }
     transport.connect(address, RpcDispatcher.SERVICE, created);
-    int maxCount =
-        transport.getIdentity().role() == NodeRole.WORKER
-            ? MAX_WORKER_CONNECTIONS
-            : DescriptorBudget.forCurrentProcess().getMaxOutboundConnectionCount();
-    if (sessions.size() > maxCount) {
-      closeExcessConnections(maxCount);
-    }
+    closeExcessConnections();
     return created;
   }
 
-  /** Closes unused connections, least recently used first. */
-  private void closeExcessConnections(int maxCount) {
+  /** Closes unused connections while there are more than the limit, least recently used first. */
+  public void closeExcessConnections() {
+    int limit = connectionLimit.getAsInt();
+    if (sessions.size() <= limit) {
+      return;
+    }
+    // A large pool is not sorted for each new connection.
+    int maxCount = limit - limit / EVICTION_DIVISOR;
     List<ClientSession> candidates =
         sessions.values().stream()
             .map(session -> Map.entry(session.getLastUseNanos(), session))
