@@ -151,6 +151,7 @@ final class Leader {
   void stepDown() {
     thread.endTerm();
     cluster.removeListeners();
+    submissions.abandonAll();
     proposals.abandonAll();
     waiters.abandonAll();
     unconfirmedRuns.abandonAll();

@@ -22,11 +22,8 @@ import java.util.function.Function;
  * Admits plans and commits them in chunks, between which the records of other runs are committed.
  */
 final class Submissions {
-  /** Overlaps transfer, fsync and parsing. A pause waits behind at most this many chunks. */
-  private static final int MAX_UNCOMMITTED_CHUNKS = 6;
-
   private final ClusterState cluster;
-  private final Proposals proposals;
+  private final ChunkWindow window;
   private final long maxUnfinishedPlanBytes;
 
   /** Unique among the staged plans, since each term begins by discarding those of earlier ones. */
@@ -39,7 +36,7 @@ final class Submissions {
 
   Submissions(ClusterState cluster, Proposals proposals, long maxUnfinishedPlanBytes) {
     this.cluster = cluster;
-    this.proposals = proposals;
+    this.window = new ChunkWindow(proposals);
     this.maxUnfinishedPlanBytes = maxUnfinishedPlanBytes;
   }
 
@@ -132,18 +129,25 @@ final class Submissions {
     }
   }
 
-  /** Returns the result of the last record. */
+  void abandonAll() {
+    window.abandonAll();
+  }
+
+  /**
+   * Returns the result of the last record. Only a few records are in the window's queue, so a small
+   * plan does not wait for the whole of a large one.
+   */
   private CompletableFuture<Long> commitInOrder(List<LogRecord> records) {
     List<CompletableFuture<Long>> results = new ArrayList<>();
     boolean hasLargeRecord =
         records.stream()
             .anyMatch(record -> record.getSerializedSize() > Proposals.MAX_UNSPLIT_RECORD_BYTES);
     for (LogRecord record : records) {
-      int awaitedIndex = results.size() - (hasLargeRecord ? 1 : MAX_UNCOMMITTED_CHUNKS);
+      int awaitedIndex = results.size() - (hasLargeRecord ? 1 : ChunkWindow.MAX_UNCOMMITTED_CHUNKS);
       results.add(
           awaitedIndex < 0
-              ? proposals.commitRecord(record)
-              : results.get(awaitedIndex).thenCompose(_ -> proposals.commitRecord(record)));
+              ? window.commitRecord(record)
+              : results.get(awaitedIndex).thenCompose(_ -> window.commitRecord(record)));
     }
     return results.getLast();
   }

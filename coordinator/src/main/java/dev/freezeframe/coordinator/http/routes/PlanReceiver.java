@@ -29,7 +29,16 @@ final class PlanReceiver {
 
   private static final int MAX_CONCURRENT_BYTES = 2 * MAX_PLAN_BYTES;
 
+  /** A smaller plan is parsed and verified within a few milliseconds. */
+  private static final int MIN_LARGE_PLAN_BYTES = 32 << 10;
+
   private final Semaphore availableBytes = new Semaphore(MAX_CONCURRENT_BYTES);
+
+  /**
+   * Leaves carriers of virtual threads to the debugger's requests during a burst of submissions.
+   */
+  private final Semaphore largePlanPermits =
+      new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 4), true);
 
   /** Creates a run from a plan, and completes with its ID. */
   interface Submission {
@@ -52,13 +61,26 @@ final class PlanReceiver {
         reservedBytes += reserveBytes(planBytes);
         body = decompressBody(body, planBytes);
       }
-      return Futures.await(submission.submitPlan(WorkflowPlan.parseFrom(body)));
+      return Futures.await(startSubmission(body, submission));
     } catch (InvalidProtocolBufferException e) {
       throw new ApiException(
           ErrorCode.INVALID_WORKFLOW,
           "the request body is not a serialized WorkflowPlan: " + e.getMessage());
     } finally {
       availableBytes.release(reservedBytes);
+    }
+  }
+
+  private CompletableFuture<String> startSubmission(byte[] body, Submission submission)
+      throws IOException, InterruptedException {
+    if (body.length < MIN_LARGE_PLAN_BYTES) {
+      return submission.submitPlan(WorkflowPlan.parseFrom(body));
+    }
+    largePlanPermits.acquire();
+    try {
+      return submission.submitPlan(WorkflowPlan.parseFrom(body));
+    } finally {
+      largePlanPermits.release();
     }
   }
 
