@@ -19,6 +19,7 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.ResumeCommand;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.StepCommand;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
@@ -60,7 +61,7 @@ public final class EpochManager {
               resumeRun(run, event);
             }
             case RESTART -> restartTask(run, command.getRestart(), event);
-            case STEP -> stepTask(run, command.getStep().getTask(), event);
+            case STEP -> stepTask(run, command.getStep(), event);
             case KIND_NOT_SET ->
                 throw new IllegalStateException("command of unknown kind: " + command);
           }
@@ -174,11 +175,26 @@ public final class EpochManager {
     runs.finishIfDone(run, event.getTimeMs());
   }
 
-  private void stepTask(Run run, int task, EpochEvent.Builder event) {
-    if (run.getHeader().getState() != RunHeader.State.FROZEN) {
+  private void stepTask(Run run, StepCommand step, EpochEvent.Builder event) {
+    if (!RunStates.isPaused(run.getHeader())) {
       throw run.createStateRefusal("step");
     }
+    int task = step.getTask();
     TaskState state = run.getTask(task);
+    if (step.getWorkerUnreachable()) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "cannot step task \"%s\": its worker %s does not answer"
+              .formatted(
+                  run.getGraph().getTaskName(task), state.getCurrent().getWorker().getWorker()));
+    }
+    if (run.getHeader().getState() != RunHeader.State.FROZEN
+        && step.getAcknowledgedEpoch() != run.getHeader().getEpoch()) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "cannot step task \"%s\": run %s is partially_frozen, and the task has not acknowledged epoch %s"
+              .formatted(run.getGraph().getTaskName(task), run.getId(), run.getEpoch()));
+    }
     boolean live =
         state.getPhase() == TaskState.Phase.ASSIGNED
             && !TaskStates.isSuspended(state)

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -100,13 +101,14 @@ public final class RestartManager {
    * taken from, any receiver may have consumed more.
    */
   private static SupersessionPlan.Exemption verifyEvidence(Run run, CutEvidence cut) {
-    if (run.getHeader().getState() != RunHeader.State.FROZEN
-        || run.getHeader().getEpoch() != cut.getEpoch()) {
+    if (run.getHeader().getEpoch() != cut.getEpoch()) {
       return SupersessionPlan.Exemption.NONE;
     }
     Set<ChannelEnds> unconsumed = new HashSet<>(cut.getUnconsumedList());
+    IntPredicate isFrozen = SupersessionPlan.findFrozenTasks(run, cut);
     return (sender, receiver) ->
-        unconsumed.contains(Identifiers.createChannelEnds(sender, receiver));
+        isFrozen.test(receiver)
+            && unconsumed.contains(Identifiers.createChannelEnds(sender, receiver));
   }
 
   /** Stores the overrides and supersedes the tasks that {@link #planRestart} returned. */

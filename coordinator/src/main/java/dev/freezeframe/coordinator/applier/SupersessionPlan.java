@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.CutEvidence;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
@@ -19,6 +20,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -43,7 +46,7 @@ public final class SupersessionPlan {
   private final boolean isBeforeVersion3;
   private final Exemption exemption;
   private final boolean rerunsConsumers;
-  private boolean suspendsConsumers;
+  private IntPredicate isSuspendable = _ -> false;
   private final Deque<Visit> frontier = new ArrayDeque<>();
   private final BitSet traversed = new BitSet();
   private final Map<Integer, AttemptState.SupersessionCause> causesByRoot = new HashMap<>();
@@ -118,9 +121,9 @@ public final class SupersessionPlan {
       Run run, RestartCommand restart, Exemption exemption, boolean isBeforeVersion3) {
     SupersessionPlan plan =
         new SupersessionPlan(run, isBeforeVersion3, exemption, restart.getRerunConsumers());
-    plan.suspendsConsumers =
-        restart.getCut().getSuspendsConsumers()
-            && run.getHeader().getState() == RunHeader.State.FROZEN;
+    if (restart.getCut().getSuspendsConsumers()) {
+      plan.isSuspendable = findFrozenTasks(run, restart.getCut());
+    }
     plan.causesByRoot.put(restart.getTask(), AttemptState.SupersessionCause.RESTARTED);
     plan.addTask(restart.getTask(), false);
     restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, true));
@@ -129,6 +132,18 @@ public final class SupersessionPlan {
     }
     plan.addPollingReceivers();
     return plan;
+  }
+
+  /** Returns the live tasks that are known to have acknowledged the run's current epoch. */
+  static IntPredicate findFrozenTasks(Run run, CutEvidence cut) {
+    RunHeader header = run.getHeader();
+    if (header.getState() == RunHeader.State.PARTIALLY_FROZEN
+        && header.getEpoch() == cut.getEpoch()
+        && cut.hasMissing()) {
+      Set<Integer> missingTasks = Set.copyOf(cut.getMissing().getTasksList());
+      return task -> !missingTasks.contains(task);
+    }
+    return _ -> header.getState() == RunHeader.State.FROZEN;
   }
 
   /**
@@ -243,7 +258,8 @@ public final class SupersessionPlan {
       return;
     }
     boolean maySuspend =
-        TaskStates.isSuspended(state) || (suspendsConsumers && Suspension.canSuspend(run, task));
+        TaskStates.isSuspended(state)
+            || (isSuspendable.test(task) && Suspension.canSuspend(run, task));
     if (!visit.mayKeepResult()
         || rerunsConsumers
         || !(run.getHeader().getHasReusableResults() || isBeforeVersion3)
