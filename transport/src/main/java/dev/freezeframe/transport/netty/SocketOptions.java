@@ -31,6 +31,15 @@ final class SocketOptions {
   private static final IntegerUnixChannelOption TCP_RTO_MAX_MS =
       new IntegerUnixChannelOption("TCP_RTO_MAX_MS", IPPROTO_TCP, 44);
 
+  private static final IntegerUnixChannelOption SO_PRIORITY =
+      new IntegerUnixChannelOption("SO_PRIORITY", /* level= */ 1, 12);
+
+  /** The DSCP class AF21, "low-latency data" in RFC 4594, as the value of the TOS field. */
+  private static final int LOW_LATENCY_TOS = 0x48;
+
+  /** The highest priority that needs no privilege. The kernel's queues send its packets first. */
+  private static final int INTERACTIVE_PRIORITY = 6;
+
   /** The lowest value that the kernel accepts. */
   private static final int MAX_RETRANSMISSION_TIMEOUT_MS = 1_000;
 
@@ -77,6 +86,9 @@ final class SocketOptions {
     }
     try {
       if (trafficClass != TrafficClass.DATA) {
+        // In this order, because the TOS field also sets a priority.
+        config.setTrafficClass(LOW_LATENCY_TOS);
+        config.setOption(SO_PRIORITY, INTERACTIVE_PRIORITY);
         // Linear timeouts need the initial slow start to end, and under BBR a loss does not end it.
         config.setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
         config.setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
