@@ -21,6 +21,8 @@ import dev.freezeframe.protocol.HostComparison;
 import dev.freezeframe.protocol.HostComparisonRequest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LayerPrefetch;
+import dev.freezeframe.protocol.LogSearchReply;
+import dev.freezeframe.protocol.LogSearchRequest;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.PutRequest;
@@ -279,6 +281,11 @@ public final class StorageClient {
 
   public TaskLogPage readLog(WorkerAddress worker, TaskLogRequest request) throws IOException {
     return call(worker, StorageMethods.READ_LOG, request, TaskLogPage.parser(), READ_TIMEOUT);
+  }
+
+  public LogSearchReply searchLogs(WorkerAddress worker, LogSearchRequest request)
+      throws IOException {
+    return call(worker, StorageMethods.SEARCH_LOGS, request, LogSearchReply.parser(), READ_TIMEOUT);
   }
 
   public ByteString readChannelLog(WorkerAddress holder, SavedLogRange range) throws IOException {

@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.HostComparisonRequest;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerPrefetch;
 import dev.freezeframe.protocol.LayerRequest;
+import dev.freezeframe.protocol.LogSearchRequest;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.PrefetchRequest;
 import dev.freezeframe.protocol.PutRequest;
@@ -86,6 +87,10 @@ public final class StorageMethods {
   /** Replies with a {@link TaskLogPage}. */
   public static final StreamMethod<TaskLogRequest> READ_LOG =
       StreamMethod.of("storage.readLog", TaskLogRequest.parser(), COORDINATOR);
+
+  /** Replies with a {@code LogSearchReply}. */
+  public static final StreamMethod<LogSearchRequest> SEARCH_LOGS =
+      StreamMethod.of("storage.searchLogs", LogSearchRequest.parser(), COORDINATOR);
 
   /** Replies with a {@code BytesValue}, which holds a prefix of the range. */
   public static final StreamMethod<SavedLogRange> READ_CHANNEL_LOG =

@@ -1,10 +1,12 @@
 package dev.freezeframe.cli.debugger;
 
 import dev.freezeframe.api.inspection.TaskInspection;
+import dev.freezeframe.api.storage.LogMatches;
 import dev.freezeframe.cli.command.AttemptOption;
 import dev.freezeframe.cli.command.LauncherScript;
 import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.text.InspectionText;
+import dev.freezeframe.client.text.LogMatchText;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +47,7 @@ final class TaskInspectionCommands {
             this::printVariable),
         PromptCommand.of(
             "logs", "[TASK] [--attempt N]", "Show the end of its log.", this::printLog),
+        PromptCommand.of("grep", "REGEX", "Search the logs of all tasks.", this::searchLogs),
         PromptCommand.of(
             "shell, exec",
             "[COMMAND]",
@@ -87,6 +90,15 @@ final class TaskInspectionCommands {
     AttemptOption attempt = new AttemptOption();
     String task = debugger.resolveTask(arguments.parseOptions(attempt));
     debugger.printLines(inspector.readLogTail(task, attempt.getNumber()));
+  }
+
+  private void searchLogs(PromptArguments arguments) {
+    if (arguments.text().isEmpty()) {
+      throw arguments.createUsageError();
+    }
+    LogMatches matches = inspector.searchLogs(arguments.text());
+    debugger.printLines(LogMatchText.formatLines(matches));
+    debugger.printLines(LogMatchText.formatSummary(matches));
   }
 
   private void runShell(PromptArguments arguments) throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.inspection.TaskInspection;
+import dev.freezeframe.api.storage.LogMatches;
 import dev.freezeframe.api.storage.LogPage;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.ClusterConnection;
@@ -72,6 +73,11 @@ public final class TaskInspector {
               + " are unknown, because its worker did not answer");
     }
     return task.variables();
+  }
+
+  public LogMatches searchLogs(String pattern) {
+    return new LogClient(connection)
+        .searchLogs(run, pattern, /* glob= */ null, /* maxLineCount= */ null);
   }
 
   public List<String> readLogTail(String task, OptionalInt attempt) {

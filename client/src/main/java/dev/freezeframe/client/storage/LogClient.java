@@ -1,5 +1,6 @@
 package dev.freezeframe.client.storage;
 
+import dev.freezeframe.api.storage.LogMatches;
 import dev.freezeframe.api.storage.LogPage;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClusterConnection;
@@ -7,10 +8,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the output of attempts, live or finished. */
 public final class LogClient {
   private static final Duration FOLLOW_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(10);
 
   private final ClusterConnection connection;
 
@@ -31,6 +34,18 @@ public final class LogClient {
             .withQuery("offset", offset)
             .withQuery("attempt", attempt.isPresent() ? attempt.getAsInt() : null);
     return connection.send(call, LogPage.class);
+  }
+
+  /** Searches the logs of the tasks that match {@code glob}, or of all if it is null. */
+  public LogMatches searchLogs(
+      String run, String pattern, @Nullable String glob, @Nullable Integer maxLineCount) {
+    return connection.send(
+        ApiCall.get("/v1/runs/{run}/log-matches", run)
+            .withQuery("pattern", pattern)
+            .withQuery("glob", glob)
+            .withQuery("limit", maxLineCount)
+            .withServerWait(SEARCH_TIMEOUT),
+        LogMatches.class);
   }
 
   /**

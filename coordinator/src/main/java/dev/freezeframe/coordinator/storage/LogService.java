@@ -8,21 +8,19 @@ import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
-import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.coordinator.storage.maintenance.BundleReference;
 import dev.freezeframe.protocol.AttemptState;
-import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
 import dev.freezeframe.protocol.TaskState;
-import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Reads an attempt's log from the holders of its result or, if it has none, from its worker. */
+/** Reads an attempt's log from one of its holders. */
 final class LogService {
   private final CoordinatorService coordinator;
   private final StorageClient client;
@@ -39,34 +37,15 @@ final class LogService {
     AttemptState attempt =
         attemptNumber.isPresent()
             ? findAttempt(state, attemptNumber.getAsLong(), taskName)
-            : getDefaultAttempt(run, state);
-    TaskLogRequest.Builder request =
-        TaskLogRequest.newBuilder()
-            .setAttempt(
-                Identifiers.createAttemptId(run.header().getId(), task, attempt.getNumber()))
-            .setOffsetBytes(offsetBytes);
-    TaskLogPage page = TaskLogPage.getDefaultInstance();
-    if (attempt.getResult().hasLog()) {
-      page =
-          fetchPage(
-              request.setSaved(attempt.getResult().getLog()).build(),
-              attempt.getResult().getSaved().getHoldersList(),
-              taskName);
-    } else if (attempt.getArchivedLog().getBundle().getBlobsCount() > 0) {
-      page =
-          fetchPage(
-              request.setSaved(attempt.getArchivedLog().getBundle().getBlobs(0)).build(),
-              attempt.getArchivedLog().getHoldersList(),
-              taskName);
-    } else if (attempt.hasWorker()
-        && (!attempt.hasResult()
-            || attempt.getResult().getTermination().getCause() == Termination.Cause.LOST)) {
-      page =
-          fetchPage(
-              request.setWriter(attempt.getWorker()).build(),
-              List.of(attempt.getWorker()),
-              taskName);
-    }
+            : LogLocation.getDefaultAttempt(run, state);
+    Optional<LogLocation> location = LogLocation.findLog(run, task, attempt);
+    TaskLogPage page =
+        location.isPresent()
+            ? fetchPage(
+                location.get().request().toBuilder().setOffsetBytes(offsetBytes).build(),
+                location.get().holders(),
+                taskName)
+            : TaskLogPage.getDefaultInstance();
     long nextOffset = page.getOffsetBytes() + page.getData().size();
     // The state was read before the page, so nothing can have been appended after an end seen here.
     boolean complete = hasEnded(run, state, attempt) && nextOffset == page.getSizeBytes();
@@ -88,15 +67,6 @@ final class LogService {
         addresses,
         "the log of task \"" + taskName + "\"",
         holder -> client.readLog(holder, request));
-  }
-
-  /** The end of a run supersedes its live attempts, and their successors never start. */
-  private static AttemptState getDefaultAttempt(RunView run, TaskState state) {
-    boolean abandoned =
-        RunStates.isFinished(run.header())
-            && !TaskStates.hasStarted(state)
-            && state.getEarlierCount() > 0;
-    return abandoned ? state.getEarlierList().getLast() : TaskStates.getLatestAttempt(state);
   }
 
   private static AttemptState findAttempt(TaskState state, long number, String taskName) {

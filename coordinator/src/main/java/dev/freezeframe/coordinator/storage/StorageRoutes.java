@@ -6,6 +6,7 @@ import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.storage.DownloadRequest;
 import dev.freezeframe.api.storage.UploadResult;
 import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.condition.LogPattern;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
@@ -39,6 +40,9 @@ public final class StorageRoutes implements RouteGroup {
 
   /** A few bytes for each task of the largest plan. */
   private static final int MAX_RESULT_REQUEST_BYTES = 8 << 20;
+
+  private static final int DEFAULT_MATCHED_LINE_COUNT = 200;
+  private static final int MAX_MATCHED_LINE_COUNT = 2000;
 
   private final CoordinatorService coordinator;
   private final StorageClient client;
@@ -79,6 +83,7 @@ public final class StorageRoutes implements RouteGroup {
         Route.Consistency.DELEGATED,
         this::sendBulkFiles);
     router.get("/v1/runs/{run}/logs", User.Role.VIEWER, this::sendLogPage);
+    router.get("/v1/runs/{run}/log-matches", User.Role.VIEWER, this::sendLogMatches);
   }
 
   private void planUpload(ApiExchange exchange) throws IOException, InterruptedException {
@@ -187,5 +192,23 @@ public final class StorageRoutes implements RouteGroup {
             exchange.getQueryParameter("task"),
             exchange.findLongParameter("attempt", 1, Integer.MAX_VALUE),
             exchange.findLongParameter("offset", Integer.MIN_VALUE, Integer.MAX_VALUE).orElse(0)));
+  }
+
+  private void sendLogMatches(ApiExchange exchange) throws IOException, InterruptedException {
+    String pattern = exchange.getQueryParameter("pattern");
+    try {
+      var _ = new LogPattern(pattern);
+    } catch (IllegalArgumentException e) {
+      throw ApiException.createInvalidRequest(String.valueOf(e.getMessage()));
+    }
+    long maxLineCount =
+        exchange
+            .findLongParameter("limit", 0, MAX_MATCHED_LINE_COUNT)
+            .orElse(DEFAULT_MATCHED_LINE_COUNT);
+    RunView run = Futures.await(coordinator.getRun(exchange.getPathParameter("run")));
+    exchange.sendJson(
+        new LogSearch(client, run, pattern, (int) maxLineCount)
+            .searchLogs(
+                exchange.findQueryParameter("glob"), Futures.await(coordinator.getWorkers())));
   }
 }

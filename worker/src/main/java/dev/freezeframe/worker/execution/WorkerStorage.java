@@ -84,6 +84,10 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     StorageServer.registerHandler(
         server, StorageMethods.READ_LOG, (request, _) -> logs.readPage(request));
     StorageServer.registerHandler(
+        server,
+        StorageMethods.SEARCH_LOGS,
+        (request, _) -> new LogSearcher(logs::readPage, request).searchLogs());
+    StorageServer.registerHandler(
         server, StorageMethods.DESCRIBE_LOG, (attempt, _) -> logs.describeArchive(attempt));
     StorageServer.registerHandler(
         server,

@@ -211,6 +211,14 @@ operations:
       attempt: {type: integer, description: The current one by default.}
       offset: {type: integer, default: 0, description: In bytes. A negative offset counts from the end.}
     reply: storage.LogPage
+  GET /v1/runs/{run}/log-matches:
+    id: searchLogs
+    summary: Searches the logs of the tasks' current attempts, on the workers that hold them.
+    query:
+      pattern: {required: true, description: A regular expression in RE2 syntax.}
+      glob: {description: Selects the tasks. All by default.}
+      limit: {type: integer, default: 200, description: The most lines to return. Further matches are counted.}
+    reply: storage.LogMatches
   GET /v1/runs/{run}/backtrace:
     id: getBacktrace
     summary: Returns the stack of every thread of a frozen task.
