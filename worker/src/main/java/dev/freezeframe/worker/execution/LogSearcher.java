@@ -50,6 +50,7 @@ final class LogSearcher {
   }
 
   /** Stops at the size that the log had at first, since its task may keep writing. */
+  @SuppressWarnings("ThreadPriorityCheck")
   private void searchLog(TaskLogRequest log, LogSearchReply.Result.Builder result)
       throws IOException {
     ByteArrayOutputStream line = new ByteArrayOutputStream();

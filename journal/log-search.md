@@ -1,0 +1,22 @@
+# Searching all logs
+
+**Problem.** A model tester needed 0.38 s per `logs` command, so 32 minutes for 5,000 tasks, and 9 s with a loop over the HTTP API. The target is 30,000 logs in 2 s.
+
+| Option | Decision |
+| --- | --- |
+| The client or the leader fetches every log | Not built. All bytes would pass the leader, which also serves freezes. |
+| Each holder searches its own logs, in batches, and the next holder takes over after a failure | Chosen. Only matches travel. A log that nobody could read is named, so "no match" is never a guess. |
+| `java.util.regex` | Rejected. It backtracks, so a viewer's pattern could occupy every worker indefinitely. |
+| RE2/J, which the conditions already use through CEL | Chosen. It is linear but slow, and has no limit on nested counted repetitions, so `LogPattern` adds one. |
+
+**Measured**, one run each: 30,000 logs of 20 lines (32 MB), four workers and one coordinator on eight cores of a busy machine, without start-up caches.
+The times include the client's start, which was 0.56 s for `status`.
+
+| Pattern | Matches | Seconds |
+| --- | --- | --- |
+| `unit 2999[0-9] part 7`, the first search | 10 | 1.13 |
+| A case-insensitive alternation of `error` and `fatal` | 0 | 2.05 |
+| `part` | 600,000 | 1.14 |
+| `unit 12345 ` | 20 | 0.95 |
+
+A pattern without a literal prefix runs RE2/J's automaton on every byte, with one thread per worker. That is the limit on few workers. Not measured: many machines, and large logs.
