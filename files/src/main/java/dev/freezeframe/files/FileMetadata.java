@@ -47,7 +47,7 @@ public final class FileMetadata {
     int defaultMode =
         (entry.hasDirectory() || entry.getExecutable() ? ACCESS_BITS : READ_WRITE_BITS) & ~umask;
     return entry.hasSymlinkTarget() || (mode & PERMISSION_BITS) == defaultMode
-        ? entry.clearMode()
+        ? entry
         : entry.setMode(mode & PERMISSION_BITS);
   }
 

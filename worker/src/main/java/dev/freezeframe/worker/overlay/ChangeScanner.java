@@ -58,7 +58,7 @@ final class ChangeScanner {
         status.isDirectory()
             ? FileEntry.newBuilder()
                 .setDirectory(sink.addContent(Directory.getDefaultInstance().toByteString()))
-            : new TreeScanner(sink).scanFile(status.path(), change.path()).toBuilder();
+            : new TreeScanner(sink).scanFile(status.path(), change.path()).toBuilder().clearMode();
     if (status.isRegularFile()) {
       entriesByInode.put(inode, entry);
     } else if (status.isDirectory()) {
