@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A run does not succeed within the grace period of a final output whose holders are fenced. */
+/** A run does not succeed while the holders of a final output are fenced. */
 class LostFinalOutputIT {
   @RegisterExtension
   static final TestCluster cluster =

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * A non-empty bundle that a run refers to.
@@ -25,6 +26,14 @@ import java.util.function.Predicate;
  */
 public record BundleReference(
     RunView run, Optional<AttemptId> attempt, SavedBundle saved, boolean isArchivedLog) {
+  /** What the loss of a bundle costs, in the order of repair. */
+  enum Importance {
+    /** An unfinished run has yet to read or deliver it. */
+    NEEDED,
+    RESULT,
+    SUPERSEDED_LOG
+  }
+
   /** Returns the recorded attempts of a task, oldest first. */
   public static List<AttemptState> listAttempts(TaskState state) {
     List<AttemptState> attempts = new ArrayList<>(state.getEarlierList());
@@ -33,6 +42,12 @@ public record BundleReference(
   }
 
   public static List<BundleReference> listBundles(RunView run, Predicate<SavedBundle> filter) {
+    return listBundles(run, IntStream.range(0, run.tasks().size()), filter);
+  }
+
+  /** Lists the bundles of the run's sources and of {@code tasks}. */
+  static List<BundleReference> listBundles(
+      RunView run, IntStream tasks, Predicate<SavedBundle> filter) {
     List<BundleReference> references = new ArrayList<>();
     run.header().getSourceBundlesList().stream()
         .filter(filter)
@@ -40,7 +55,7 @@ public record BundleReference(
             saved ->
                 references.add(
                     new BundleReference(run, Optional.empty(), saved, /* isArchivedLog= */ false)));
-    for (int task = 0; task < run.tasks().size(); task++) {
+    for (int task : tasks.toArray()) {
       for (AttemptState attempt : listAttempts(run.tasks().get(task))) {
         boolean isArchivedLog = attempt.hasArchivedLog() && !attempt.getResult().hasSaved();
         SavedBundle saved =
@@ -71,17 +86,28 @@ public record BundleReference(
     return LogRecord.newBuilder().setRun(run.header().getId()).setHoldersChanged(change);
   }
 
+  Importance getImportance() {
+    if (attempt.isPresent()
+        && !run.getCurrentAttempt(attempt.get().getTask()).equals(attempt.get())) {
+      return Importance.SUPERSEDED_LOG;
+    }
+    return !RunStates.isFinished(run.header()) && (attempt.isEmpty() || isNeeded(attempt.get()))
+        ? Importance.NEEDED
+        : Importance.RESULT;
+  }
+
   /**
    * Returns whether the loss of this bundle requires its producer to run again: the run is running,
    * and the bundle has a final output or something that an unfinished task reads, which includes
    * the channel log of a failed sender.
    */
   boolean needsRebuild() {
-    if (attempt.isEmpty() || !RunStates.isRunning(run.header())) {
-      return false;
-    }
-    int task = attempt.get().getTask();
-    return run.getCurrentAttempt(task).equals(attempt.get())
+    return RunStates.isRunning(run.header()) && attempt.filter(this::isNeeded).isPresent();
+  }
+
+  private boolean isNeeded(AttemptId producer) {
+    int task = producer.getTask();
+    return run.getCurrentAttempt(task).equals(producer)
         && (hasNeededOutput(task) || hasNeededChannelLog(task));
   }
 

@@ -16,14 +16,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +42,10 @@ final class BundleRepairer {
   private final MaintenanceContext context;
   private final PinAuditor auditor;
   private final RepairTransfers transfers;
-  private final GraceTimers<AttemptId> unavailabilityTimers;
+  private final LossDetector losses;
+
+  /** By run ID. They are replaced when {@link #healthyRuns} is cleared. */
+  private final Map<String, RunScanner> scanners = new HashMap<>();
 
   /**
    * Finished runs whose bundles were all healthy. They are scanned again after a change of workers.
@@ -49,13 +54,14 @@ final class BundleRepairer {
 
   private ClusterView previousCluster = new ClusterView(Map.of(), Set.of(), Set.of(), List.of());
   private CompletableFuture<?> logRecording = completedFuture(true);
+  private Set<WorkerId> previousUnresponsiveWorkers = Set.of();
   private long round;
 
   BundleRepairer(MaintenanceContext context, PinAuditor auditor, Duration lossGracePeriod) {
     this.context = context;
     this.auditor = auditor;
     this.transfers = new RepairTransfers(context.thread()::getNanoTime);
-    this.unavailabilityTimers = new GraceTimers<>(lossGracePeriod);
+    this.losses = new LossDetector(lossGracePeriod);
   }
 
   /** Takes one step for each bundle that needs repair, and returns whether any step succeeded. */
@@ -69,6 +75,10 @@ final class BundleRepairer {
   private CompletableFuture<Boolean> repairRuns(List<RunView> runs, ClusterView cluster) {
     recordCluster(cluster);
     Set<WorkerId> unresponsiveWorkers = listUnresponsiveWorkers(cluster);
+    if (!unresponsiveWorkers.equals(previousUnresponsiveWorkers)) {
+      previousUnresponsiveWorkers = Set.copyOf(unresponsiveWorkers);
+      scanners.clear();
+    }
     Set<WorkerId> readableWorkers = new LinkedHashSet<>(cluster.reachableWorkers());
     readableWorkers.removeAll(unresponsiveWorkers);
     RepairPlanner planner =
@@ -82,26 +92,43 @@ final class BundleRepairer {
     List<BundleReference> unhealthy = new ArrayList<>();
     List<UnrecordedLog> unrecordedLogs = new ArrayList<>();
     for (RunView run : runs) {
-      List<BundleReference> bundles =
-          BundleReference.listBundles(
-              run,
-              saved ->
-                  !planner.isHealthy(saved)
-                      || saved.getHoldersList().stream()
-                          .map(WorkerId::of)
-                          .allMatch(unresponsiveWorkers::contains));
-      unhealthy.addAll(bundles);
-      List<UnrecordedLog> logs = UnrecordedLog.listLogs(run, cluster);
-      unrecordedLogs.addAll(logs);
-      if (bundles.isEmpty() && logs.isEmpty() && RunStates.isFinished(run.header())) {
+      RunScanner.Findings findings =
+          scanners
+              .computeIfAbsent(run.header().getId(), _ -> new RunScanner())
+              .scanRun(
+                  run,
+                  cluster,
+                  saved ->
+                      !planner.isHealthy(saved)
+                          || saved.getHoldersList().stream()
+                              .map(WorkerId::of)
+                              .allMatch(unresponsiveWorkers::contains));
+      unhealthy.addAll(findings.bundles());
+      unrecordedLogs.addAll(findings.logs());
+      if (findings.isEmpty() && RunStates.isFinished(run.header())) {
         healthyRuns.add(run.header());
       }
     }
     unrecordedLogs.removeIf(
         log -> !log.isComplete() || !readableWorkers.contains(WorkerId.of(log.writer())));
     recordLogs(unrecordedLogs, cluster);
-    return MaintenanceContext.runAll(selectLosses(unhealthy, planner), 1, this::reportLoss)
-        .thenCompose(_ -> executePlans(unhealthy, planner));
+    List<AttemptId> lostAttempts =
+        losses.selectLosses(
+            unhealthy, planner, context.thread().getNanoTime(), context.ports().getWallTimeMs());
+    return MaintenanceContext.runAll(lostAttempts, MAX_CONCURRENT_REPAIRS, this::reportLoss)
+        .thenCompose(_ -> executePlans(sortByImportance(unhealthy), planner));
+  }
+
+  /** Computes each importance once, since that can visit a task's dependents. */
+  private static List<BundleReference> sortByImportance(List<BundleReference> bundles) {
+    return bundles.stream()
+        .collect(
+            Collectors.groupingBy(
+                BundleReference::getImportance, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** No pass waits for this, and the next one that finds it running leaves its logs to it. */
@@ -168,38 +195,31 @@ final class BundleRepairer {
   /** Returns unfinished runs first. */
   private List<RunHeader> selectRunsToScan(ClusterView cluster, boolean auditsHaveFindings) {
     if (auditsHaveFindings) {
-      healthyRuns.clear();
+      forgetScans();
     }
     recordCluster(cluster);
     healthyRuns.retainAll(new HashSet<>(cluster.runs()));
-    return cluster.runs().stream()
-        .filter(run -> !healthyRuns.contains(run))
-        .sorted(Comparator.comparing(RunStates::isFinished))
-        .toList();
+    List<RunHeader> runs =
+        cluster.runs().stream()
+            .filter(run -> !healthyRuns.contains(run))
+            .sorted(Comparator.comparing(RunStates::isFinished))
+            .toList();
+    scanners.keySet().retainAll(runs.stream().map(RunHeader::getId).collect(Collectors.toSet()));
+    return runs;
+  }
+
+  private void forgetScans() {
+    healthyRuns.clear();
+    scanners.clear();
   }
 
   /** A run is healthy only for the workers and drains with which it was scanned. */
   private void recordCluster(ClusterView cluster) {
     if (!cluster.workers().equals(previousCluster.workers())
         || !cluster.drainedMachines().equals(previousCluster.drainedMachines())) {
-      healthyRuns.clear();
+      forgetScans();
     }
     previousCluster = cluster;
-  }
-
-  private List<AttemptId> selectLosses(List<BundleReference> unhealthy, RepairPlanner planner) {
-    Map<AttemptId, BundleReference> unavailable = new LinkedHashMap<>();
-    for (BundleReference bundle : unhealthy) {
-      bundle
-          .attempt()
-          .filter(_ -> !planner.isAvailable(bundle.saved()))
-          .ifPresent(attempt -> unavailable.put(attempt, bundle));
-    }
-    return unavailabilityTimers
-        .selectExpired(unavailable.keySet(), context.thread().getNanoTime())
-        .stream()
-        .filter(attempt -> requireNonNull(unavailable.get(attempt)).needsRebuild())
-        .toList();
   }
 
   private CompletableFuture<?> reportLoss(AttemptId attempt) {

@@ -94,6 +94,19 @@ public final class RepairPlanner {
         .anyMatch(this::isReachable);
   }
 
+  /** Returns whether every holder is fenced or is known to have no intact copy. */
+  boolean areHoldersGone(SavedBundle saved) {
+    return selectHolders(saved, CopyState.FENCED, CopyState.ABSENT, CopyState.DAMAGED).size()
+        == saved.getHoldersCount();
+  }
+
+  /** Returns the slots of the workers that can take work. */
+  long countSlots() {
+    return targets.stream()
+        .mapToLong(target -> getWorker(WorkerId.of(target)).getRegistration().getSlots())
+        .sum();
+  }
+
   /** Returns nothing if the bundle is healthy, or nothing can be done for it now. */
   Optional<RepairAction> planRepair(SavedBundle saved) {
     Optional<Incarnation> survivor =

@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.WorkerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The log of an attempt that ended without saving it. Only its worker has it, and repair and drains
@@ -23,8 +24,12 @@ import java.util.Optional;
 public record UnrecordedLog(RunView run, AttemptId attempt, Incarnation writer) {
   /** Omits the logs on workers that are fenced or removed. */
   public static List<UnrecordedLog> listLogs(RunView run, ClusterView cluster) {
+    return listLogs(run, IntStream.range(0, run.tasks().size()), cluster);
+  }
+
+  static List<UnrecordedLog> listLogs(RunView run, IntStream tasks, ClusterView cluster) {
     List<UnrecordedLog> logs = new ArrayList<>();
-    for (int task = 0; task < run.tasks().size(); task++) {
+    for (int task : tasks.toArray()) {
       TaskState state = run.tasks().get(task);
       for (AttemptState attempt : BundleReference.listAttempts(state)) {
         boolean lacksLog =
