@@ -13,6 +13,7 @@ import java.util.Set;
  *
  * @param reachableWorkers workers that have a session and are renewing their lease
  * @param runs in order of submission
+ * @param leavingWorkers workers that are about to exit
  * @param avoidedMachines why the scheduler avoids each of these machines
  */
 public record ClusterView(
@@ -20,6 +21,7 @@ public record ClusterView(
     Set<WorkerId> reachableWorkers,
     Set<MachineId> drainedMachines,
     List<RunHeader> runs,
+    Set<WorkerId> leavingWorkers,
     Map<MachineId, String> avoidedMachines) {
   /** Describes a cluster in which every worker is in normal use. */
   public ClusterView(
@@ -27,6 +29,11 @@ public record ClusterView(
       Set<WorkerId> reachableWorkers,
       Set<MachineId> drainedMachines,
       List<RunHeader> runs) {
-    this(workers, reachableWorkers, drainedMachines, runs, Map.of());
+    this(workers, reachableWorkers, drainedMachines, runs, Set.of(), Map.of());
+  }
+
+  public ClusterView withReachableWorkers(Set<WorkerId> reachable) {
+    return new ClusterView(
+        workers, reachable, drainedMachines, runs, leavingWorkers, avoidedMachines);
   }
 }

@@ -9,6 +9,7 @@ import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RestartCommand;
@@ -178,7 +179,17 @@ final class ControlThreadService implements CoordinatorService {
                 leader.leases.getReachableWorkers(),
                 cluster.getDrainedMachines(),
                 cluster.getRuns().stream().map(Run::getHeader).toList(),
+                leader.sessions.listLeavingWorkers(),
                 leader.scheduler.describeAvoidedMachines()));
+  }
+
+  @Override
+  public CompletableFuture<?> releaseWorkers(List<Incarnation> workers) {
+    return callLeader(
+        leader -> {
+          workers.forEach(leader.sessions::releaseWorker);
+          return workers;
+        });
   }
 
   @Override

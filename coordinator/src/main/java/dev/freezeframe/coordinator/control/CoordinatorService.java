@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RestartCommand;
@@ -97,6 +98,9 @@ public interface CoordinatorService {
   CompletableFuture<List<RunView>> takeUnconfirmedRuns();
 
   CompletableFuture<ClusterView> getCluster();
+
+  /** Tells leaving workers that they may exit. */
+  CompletableFuture<?> releaseWorkers(List<Incarnation> workers);
 
   /** Returns the registered workers by ID, which is cheaper than a cluster view. */
   CompletableFuture<Map<WorkerId, WorkerState>> getWorkers();

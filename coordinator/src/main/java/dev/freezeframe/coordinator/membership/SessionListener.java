@@ -14,6 +14,9 @@ public interface SessionListener {
 
   default void onSessionEnded(WorkerSession session) {}
 
+  /** Reports that {@link WorkerSession#isLeaving} has become true. */
+  default void onLeaving(WorkerSession session) {}
+
   default void onLeaseRequested(WorkerSession session, LeaseRequest request) {}
 
   default void onReport(WorkerSession session, WorkerReport report) {}

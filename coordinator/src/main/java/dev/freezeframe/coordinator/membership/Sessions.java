@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RelayedDirective;
@@ -20,8 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The leader's sessions with workers. It turns frames that may be lost, repeated or late into
@@ -123,6 +126,10 @@ public final class Sessions {
 
   /** Handles a frame from the connection that {@code worker} has authenticated. */
   public void onFrame(WorkerId worker, WorkerFrame frame) {
+    if (frame.hasExitedIncarnation()) {
+      onExit(worker, frame.getExitedIncarnation());
+      return;
+    }
     WorkerSession session = sessions.get(worker);
     if (session == null) {
       offerSession(worker);
@@ -133,7 +140,33 @@ public final class Sessions {
       case HELLO -> onHello(session, frame.getHello());
       case REPORT -> onReport(session, frame.getReport());
       case RELAYED -> frame.getRelayed().getReportsList().forEach(this::publishEpochReport);
-      case KIND_NOT_SET -> offerSession(worker);
+      case EXITED_INCARNATION, KIND_NOT_SET -> offerSession(worker);
+    }
+  }
+
+  public Set<WorkerId> listLeavingWorkers() {
+    return sessions.values().stream()
+        .filter(WorkerSession::isLeaving)
+        .map(WorkerSession::getWorker)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Tells a leaving worker that it may exit. */
+  public void releaseWorker(Incarnation incarnation) {
+    network.accept(
+        WorkerId.of(incarnation),
+        CoordinatorFrame.newBuilder()
+            .setTerm(term)
+            .setReleasedIncarnation(incarnation.getNonce())
+            .build());
+  }
+
+  private void onExit(WorkerId worker, long nonce) {
+    Incarnation incarnation =
+        Incarnation.newBuilder().setWorker(worker.value()).setNonce(nonce).build();
+    if (cluster.isCurrent(incarnation)) {
+      offerSession(worker);
+      proposals.propose(LogRecord.newBuilder().setWorkerExited(incarnation));
     }
   }
 
@@ -214,6 +247,7 @@ public final class Sessions {
   private void establishSession(WorkerSession session, LeaseRequest leaseRequest) {
     if (session.state == WorkerSession.State.JOINING) {
       session.state = WorkerSession.State.ESTABLISHED;
+      session.leaving = leaseRequest.getLeaving();
       listeners.forEach(listener -> listener.onSessionEstablished(session));
       listeners.forEach(listener -> listener.onLeaseRequested(session, leaseRequest));
     }
@@ -226,6 +260,10 @@ public final class Sessions {
       offerSession(session.getWorker());
     } else if (report.getSequence() == session.receivedSequence + 1) {
       session.receivedSequence++;
+      if (report.getLeaseRequest().getLeaving() && !session.leaving) {
+        session.leaving = true;
+        listeners.forEach(listener -> listener.onLeaving(session));
+      }
       if (report.hasLeaseRequest()) {
         listeners.forEach(listener -> listener.onLeaseRequested(session, report.getLeaseRequest()));
       }

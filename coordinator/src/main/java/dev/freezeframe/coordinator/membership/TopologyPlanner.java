@@ -96,6 +96,11 @@ public final class TopologyPlanner implements SessionListener, StateListener {
   }
 
   @Override
+  public void onLeaving(WorkerSession session) {
+    planning.request();
+  }
+
+  @Override
   public void onWorkerChanged(WorkerId worker) {
     planning.request();
   }
@@ -121,7 +126,9 @@ public final class TopologyPlanner implements SessionListener, StateListener {
     }
     PeerRing ring =
         new PeerRing(
-            members.keySet().stream()
+            members.values().stream()
+                .filter(member -> !member.session.isLeaving())
+                .map(member -> member.session.getWorker())
                 .filter(worker -> !cluster.isDrained(worker))
                 .map(this::getAddress)
                 .toList());

@@ -26,6 +26,7 @@ public final class WorkerSession {
   BatchId initialAppliedBatch = BatchId.getDefaultInstance();
   long sentSequence;
   long receivedSequence;
+  boolean leaving;
 
   WorkerSession(WorkerId worker, long id) {
     this.worker = worker;
@@ -51,6 +52,11 @@ public final class WorkerSession {
 
   public boolean isEstablished() {
     return state == State.ESTABLISHED;
+  }
+
+  /** Returns whether the worker has announced that it is about to exit. */
+  public boolean isLeaving() {
+    return leaving;
   }
 
   /** Addresses a relayed directive, which must not overtake the frames sent so far. */

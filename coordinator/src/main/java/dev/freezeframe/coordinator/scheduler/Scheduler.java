@@ -260,7 +260,8 @@ public final class Scheduler implements StateListener, SessionListener {
     WorkerPool.Presence presence;
     if (!cluster.isLive(registration.getIncarnation())) {
       presence = WorkerPool.Presence.FENCED;
-    } else if (cluster.isDrained(worker)) {
+    } else if (cluster.isDrained(worker)
+        || sessions.findEstablished(worker).filter(WorkerSession::isLeaving).isPresent()) {
       presence = WorkerPool.Presence.DRAINED;
     } else {
       presence =
@@ -275,6 +276,11 @@ public final class Scheduler implements StateListener, SessionListener {
 
   @Override
   public void onSessionEstablished(WorkerSession session) {
+    onWorkerChanged(session.getWorker());
+  }
+
+  @Override
+  public void onLeaving(WorkerSession session) {
     onWorkerChanged(session.getWorker());
   }
 

@@ -35,6 +35,8 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
   /** The label whose value is the worker's ID. */
   static final String ID_LABEL = "id";
 
+  private static final Duration EXIT_DELAY = Duration.ofMillis(50);
+
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final WorkerDescriptor registration;
@@ -116,6 +118,27 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
 
   void setUnreachablePeers(UnreachablePeers peers) {
     controller.setUnreachablePeers(peers);
+  }
+
+  /** Reacts to SIGTERM as {@code WorkerNode} does, and starts again after {@code downtime}. */
+  void terminate(Duration downtime) {
+    process.execute(
+        () ->
+            controller.beginDeparture(
+                () -> {
+                  killTasks();
+                  WorkerFrame exit =
+                      WorkerFrame.newBuilder()
+                          .setExitedIncarnation(registration.getIncarnation().getNonce())
+                          .build();
+                  simulation
+                      .getCoordinators()
+                      .forEach(replica -> sendToCoordinator(replica.getId(), exit));
+                  // The control thread has stopped, and the frame is being delivered.
+                  process.stall(downtime.plus(EXIT_DELAY).plus(EXIT_DELAY));
+                  simulation.events.schedule(
+                      EXIT_DELAY, () -> simulation.crashNode(this, downtime));
+                }));
   }
 
   /** Kills the tasks, as the kernel does when their worker ends. */

@@ -57,6 +57,7 @@ final class LeaderSession {
   private String connectedRelay = "";
   private boolean lowDiskSpace;
   private boolean requestsLease = true;
+  private boolean leaving;
   private UnreachablePeers unreachablePeers = UnreachablePeers.getDefaultInstance();
   private long term;
   private long id;
@@ -185,6 +186,18 @@ final class LeaderSession {
     requestLease();
   }
 
+  void announceDeparture() {
+    leaving = true;
+    requestLease();
+  }
+
+  /** Returns whether there is a session whose leader has answered a recent heartbeat. */
+  boolean isAnswered() {
+    return state != State.NONE
+        && requestsLease
+        && unansweredHeartbeatCount <= MAX_UNANSWERED_HEARTBEATS;
+  }
+
   /** The next heartbeat reports them. */
   void setUnreachablePeers(UnreachablePeers peers) {
     unreachablePeers = peers;
@@ -250,6 +263,7 @@ final class LeaderSession {
         .setSentNanos(thread.getNanoTime())
         .setConnectedRelay(connectedRelay)
         .setLowDiskSpace(lowDiskSpace)
+        .setLeaving(leaving)
         .setUnreachable(unreachablePeers)
         .build();
   }

@@ -20,6 +20,7 @@ import dev.freezeframe.worker.relay.Relay;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -49,6 +50,7 @@ public final class WorkerController {
   private final Map<String, RelayedFrame> earlyDirectives = new LinkedHashMap<>();
 
   private long lastReportRevision;
+  private Optional<Runnable> departureListener = Optional.empty();
 
   public WorkerController(
       WorkerDescriptor registration,
@@ -80,6 +82,7 @@ public final class WorkerController {
         heartbeatInterval,
         () -> {
           session.sendHeartbeat();
+          departIfUnanswered();
           runs.values().forEach(WorkerRun::onTick);
           start();
         });
@@ -91,6 +94,28 @@ public final class WorkerController {
 
   public void onCoordinatorDisconnected(String coordinator) {
     session.onDisconnected(coordinator);
+    departIfUnanswered();
+  }
+
+  /**
+   * Asks for no further work, and runs {@code listener} once the worker has no last copy of a
+   * bundle, or no leader to arrange that. The attempts continue.
+   */
+  public void beginDeparture(Runnable listener) {
+    departureListener = Optional.of(listener);
+    session.announceDeparture();
+    departIfUnanswered();
+  }
+
+  private void departIfUnanswered() {
+    if (!session.isAnswered()) {
+      completeDeparture();
+    }
+  }
+
+  private void completeDeparture() {
+    departureListener.ifPresent(thread::execute);
+    departureListener = Optional.empty();
   }
 
   public void onCoordinatorFrame(String coordinator, CoordinatorFrame frame) {
@@ -104,6 +129,11 @@ public final class WorkerController {
       case RELAYED -> relay.forwardDirective(frame);
       case OUTDATED_INCARNATION ->
           session.onLogRestored(coordinator, frame.getOutdatedIncarnation());
+      case RELEASED_INCARNATION -> {
+        if (frame.getReleasedIncarnation() == incarnation.getNonce()) {
+          completeDeparture();
+        }
+      }
       case COORDINATORS, KIND_NOT_SET -> {}
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.EpochReport;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerFrame;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ public final class ControlLinks {
   private final Map<WorkerId, FrameConnection> children = new HashMap<>();
   private WorkerAddress relayAddress = WorkerAddress.getDefaultInstance();
   private Optional<String> lastLeader = Optional.empty();
+  private Optional<CompletableFuture<Boolean>> exitReply = Optional.empty();
   private @Nullable FrameConnection relay;
   private @Nullable WorkerController controller;
 
@@ -63,6 +66,33 @@ public final class ControlLinks {
     this.controller = controller;
     transport.registerService(ControlServices.RELAY, ChildHandler::new);
     updateCoordinatorConnections();
+  }
+
+  /** See {@link WorkerController#beginDeparture}. Thread-safe. */
+  CompletableFuture<Boolean> beginDeparture() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    thread.execute(() -> requireNonNull(controller).beginDeparture(() -> result.complete(true)));
+    return result;
+  }
+
+  /**
+   * Tells the leader that no task is left, and returns whether it has answered. Thread-safe, and
+   * works after the control thread has been stopped.
+   */
+  CompletableFuture<Boolean> reportExit(Incarnation incarnation) {
+    CompletableFuture<Boolean> reply = new CompletableFuture<>();
+    WorkerFrame frame =
+        WorkerFrame.newBuilder().setExitedIncarnation(incarnation.getNonce()).build();
+    transport
+        .getControlExecutor()
+        .execute(
+            () -> {
+              exitReply = Optional.of(reply);
+              lastLeader
+                  .flatMap(this::findSender)
+                  .ifPresentOrElse(sender -> sender.sendFrame(frame), () -> reply.complete(false));
+            });
+    return reply;
   }
 
   /** Keeps connections to exactly the known coordinators. */
@@ -179,6 +209,9 @@ public final class ControlLinks {
     @Override
     public void onFrame(FrameConnection connection, byte[] bytes) throws IOException {
       CoordinatorFrame frame = CoordinatorFrame.parseFrom(bytes);
+      if (frame.hasOfferedSession()) {
+        exitReply.ifPresent(reply -> reply.complete(true));
+      }
       if (frame.hasCoordinators()) {
         knownCoordinators.recordAnnouncement(coordinator, frame.getCoordinators());
       } else {
@@ -189,6 +222,9 @@ public final class ControlLinks {
     @Override
     public void onClosed(FrameConnection connection, IOException cause) {
       coordinatorSenders.remove(coordinator);
+      if (lastLeader.equals(Optional.of(coordinator))) {
+        exitReply.ifPresent(reply -> reply.complete(false));
+      }
       knownCoordinators.recordDisconnect(coordinator);
       deliverEvent(target -> target.onCoordinatorDisconnected(coordinator));
     }

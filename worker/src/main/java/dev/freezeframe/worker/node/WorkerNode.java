@@ -20,6 +20,7 @@ import dev.freezeframe.worker.execution.ToolchainGuard;
 import dev.freezeframe.worker.execution.WorkerStorage;
 import dev.freezeframe.worker.linux.DescriptorTable;
 import dev.freezeframe.worker.linux.JvmThreads;
+import dev.freezeframe.worker.linux.ProcessTags;
 import dev.freezeframe.worker.linux.ThreadPriority;
 import dev.freezeframe.worker.sandbox.LauncherOptions;
 import dev.freezeframe.worker.sandbox.LinuxSandboxLauncher;
@@ -33,8 +34,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,13 @@ import org.slf4j.LoggerFactory;
 public final class WorkerNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
 
+  /** Half of the shortest notice that is common for preemptible machines. */
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration EXIT_REPORT_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Incarnation incarnation;
+  private final Path dataDirectory;
   private final Duration watchdogGrace;
   private final HaltingControlThread controlThread;
   private final ControlLinks links;
@@ -57,7 +67,8 @@ public final class WorkerNode implements AutoCloseable {
   private WorkerNode(
       NodeDirectory directory, WorkerConfig config, Incarnation incarnation, Transport transport)
       throws IOException {
-    Path dataDirectory = Files.createDirectories(directory.getDataDirectory());
+    this.incarnation = incarnation;
+    dataDirectory = Files.createDirectories(directory.getDataDirectory());
     DataOwner.claimDirectory(directory, config.cluster().clusterId());
     watchdogGrace = config.cluster().timeouts().watchdogGrace();
     controlThread = new HaltingControlThread(transport.getControlExecutor());
@@ -123,18 +134,42 @@ public final class WorkerNode implements AutoCloseable {
     return node;
   }
 
-  /** Kills every task. The cluster sees a lost worker, not failed attempts. */
+  /**
+   * Hands over the last copies of bundles, kills every task and reports that, so that the tasks run
+   * again at once. The cluster sees a lost worker, not failed attempts.
+   */
   @Override
   public void close() {
+    if (!awaitResult(links.beginDeparture(), HANDOVER_TIMEOUT)) {
+      LOGGER.warn("exiting, although the handover has not ended within {}", HANDOVER_TIMEOUT);
+    }
     controlThread.stop();
     diskStalls.close();
     launcher.close();
     channels.close();
+    reportExit();
     try {
       storage.close();
     } catch (IOException e) {
       LOGGER.warn("the blob store did not close cleanly", e);
     }
+  }
+
+  /** The leader relies on the report as on a fence, so it needs proof that the tasks are gone. */
+  private void reportExit() {
+    try {
+      ProcessTags.killProcesses(new ProcessTags(dataDirectory)::isWorkerTag);
+    } catch (IOException e) {
+      LOGGER.warn("the exit is not reported, because tasks may be left", e);
+      return;
+    }
+    if (!awaitResult(links.reportExit(incarnation), EXIT_REPORT_TIMEOUT)) {
+      LOGGER.info("no leader has confirmed the exit");
+    }
+  }
+
+  private static boolean awaitResult(CompletableFuture<Boolean> result, Duration timeout) {
+    return result.completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 
   /** Follows a change of the replicas, and stores it for the worker's next start. */

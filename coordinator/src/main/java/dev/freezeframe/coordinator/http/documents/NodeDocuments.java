@@ -45,6 +45,7 @@ public final class NodeDocuments {
       return NodeInfo.State.UNREACHABLE;
     }
     return cluster.drainedMachines().contains(MachineId.of(address))
+            || cluster.leavingWorkers().contains(WorkerId.of(address))
         ? NodeInfo.State.DRAINING
         : NodeInfo.State.READY;
   }

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -73,6 +72,9 @@ final class BundleRepairer {
   }
 
   private CompletableFuture<Boolean> repairRuns(List<RunView> runs, ClusterView cluster) {
+    // A worker that has begun to leave since the runs were selected waits for the next pass.
+    boolean coversLeavingWorkers =
+        previousCluster.leavingWorkers().containsAll(cluster.leavingWorkers());
     recordCluster(cluster);
     Set<WorkerId> unresponsiveWorkers = listUnresponsiveWorkers(cluster);
     if (!unresponsiveWorkers.equals(previousUnresponsiveWorkers)) {
@@ -83,8 +85,7 @@ final class BundleRepairer {
     readableWorkers.removeAll(unresponsiveWorkers);
     RepairPlanner planner =
         new RepairPlanner(
-            new ClusterView(
-                cluster.workers(), readableWorkers, cluster.drainedMachines(), cluster.runs()),
+            cluster.withReachableWorkers(readableWorkers),
             auditor.getAudits(),
             Set.copyOf(unresponsiveWorkers),
             transfers,
@@ -112,22 +113,46 @@ final class BundleRepairer {
     unrecordedLogs.removeIf(
         log -> !log.isComplete() || !readableWorkers.contains(WorkerId.of(log.writer())));
     recordLogs(unrecordedLogs, cluster);
+    if (coversLeavingWorkers && !cluster.leavingWorkers().isEmpty()) {
+      releaseLeavingWorkers(cluster, unhealthy, unrecordedLogs, planner);
+    }
     List<AttemptId> lostAttempts =
         losses.selectLosses(
             unhealthy, planner, context.thread().getNanoTime(), context.ports().getWallTimeMs());
     return MaintenanceContext.runAll(lostAttempts, MAX_CONCURRENT_REPAIRS, this::reportLoss)
-        .thenCompose(_ -> executePlans(sortByImportance(unhealthy), planner));
+        .thenCompose(_ -> executePlans(sortByUrgency(unhealthy, planner), planner));
   }
 
-  /** Computes each importance once, since that can visit a task's dependents. */
-  private static List<BundleReference> sortByImportance(List<BundleReference> bundles) {
+  private void releaseLeavingWorkers(
+      ClusterView cluster,
+      List<BundleReference> unhealthy,
+      List<UnrecordedLog> unrecordedLogs,
+      RepairPlanner planner) {
+    Set<WorkerId> released = new HashSet<>(cluster.leavingWorkers());
+    unhealthy.stream()
+        .map(BundleReference::saved)
+        .filter(planner::needsHandover)
+        .flatMap(saved -> saved.getHoldersList().stream())
+        .forEach(holder -> released.remove(WorkerId.of(holder)));
+    unrecordedLogs.forEach(log -> released.remove(WorkerId.of(log.writer())));
+    context.detachStep(
+        context.releaseWorkers(
+            cluster.workers().entrySet().stream()
+                .filter(entry -> released.contains(entry.getKey()))
+                .map(entry -> entry.getValue().getRegistration().getIncarnation())
+                .toList()));
+  }
+
+  /** Computes each key once, since that can visit a task's dependents. */
+  private static List<BundleReference> sortByUrgency(
+      List<BundleReference> bundles, RepairPlanner planner) {
+    record Entry(BundleReference bundle, BundleReference.Importance importance, boolean canWait) {}
     return bundles.stream()
-        .collect(
-            Collectors.groupingBy(
-                BundleReference::getImportance, TreeMap::new, Collectors.toList()))
-        .values()
-        .stream()
-        .flatMap(List::stream)
+        .map(
+            bundle ->
+                new Entry(bundle, bundle.getImportance(), !planner.needsHandover(bundle.saved())))
+        .sorted(Comparator.comparing(Entry::canWait).thenComparing(Entry::importance))
+        .map(Entry::bundle)
         .toList();
   }
 
@@ -216,6 +241,7 @@ final class BundleRepairer {
   /** A run is healthy only for the workers and drains with which it was scanned. */
   private void recordCluster(ClusterView cluster) {
     if (!cluster.workers().equals(previousCluster.workers())
+        || !cluster.leavingWorkers().equals(previousCluster.leavingWorkers())
         || !cluster.drainedMachines().equals(previousCluster.drainedMachines())) {
       forgetScans();
     }

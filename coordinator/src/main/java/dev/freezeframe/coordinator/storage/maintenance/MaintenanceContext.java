@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.control.SubmissionRefusals;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -89,6 +90,10 @@ record MaintenanceContext(
   /** Returns false after a refusal, which means that state has changed since the plan was made. */
   CompletableFuture<Boolean> tryCommit(LogRecord.Builder record) {
     return tryRequest(coordinator.commitRecord(record.build())).thenApply(Optional::isPresent);
+  }
+
+  CompletableFuture<?> releaseWorkers(List<Incarnation> workers) {
+    return transferResult(coordinator.releaseWorkers(workers));
   }
 
   CompletableFuture<?> restrictSubmissions(SubmissionRefusals refusals) {

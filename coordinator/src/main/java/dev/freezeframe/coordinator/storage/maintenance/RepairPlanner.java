@@ -69,6 +69,7 @@ public final class RepairPlanner {
     return listReachableWorkers(cluster).stream()
         .map(WorkerDescriptor::getAddress)
         .filter(address -> !cluster.drainedMachines().contains(MachineId.of(address)))
+        .filter(address -> !cluster.leavingWorkers().contains(WorkerId.of(address)))
         .toList();
   }
 
@@ -84,14 +85,29 @@ public final class RepairPlanner {
   boolean isHealthy(SavedBundle saved) {
     List<Incarnation> lasting = listLastingHolders(saved);
     return lasting.size() == saved.getHoldersCount()
-        && listMachines(lasting).size() >= REQUIRED_MACHINE_COUNT;
+        && listMachines(lasting).size() >= REQUIRED_MACHINE_COUNT
+        && !needsHandover(saved);
+  }
+
+  /** Returns whether only leaving workers can serve the bundle, and another one could take it. */
+  boolean needsHandover(SavedBundle saved) {
+    if (cluster.leavingWorkers().isEmpty() || targets.isEmpty()) {
+      return false;
+    }
+    List<WorkerId> readable = listReadableHolders(saved).stream().map(WorkerId::of).toList();
+    return !readable.isEmpty() && cluster.leavingWorkers().containsAll(readable);
   }
 
   /** Returns whether a reachable holder has a copy that is not known to be absent or damaged. */
   boolean isAvailable(SavedBundle saved) {
+    return !listReadableHolders(saved).isEmpty();
+  }
+
+  private List<Incarnation> listReadableHolders(SavedBundle saved) {
     return selectHolders(saved, CopyState.INTACT, CopyState.UNAUDITED, CopyState.SURVIVED_RESTART)
         .stream()
-        .anyMatch(this::isReachable);
+        .filter(this::isReachable)
+        .toList();
   }
 
   /** Returns whether every holder is fenced or is known to have no intact copy. */
@@ -132,7 +148,7 @@ public final class RepairPlanner {
     machines.addAll(
         listMachines(
             selectHolders(saved, CopyState.UNAUDITED).stream().filter(this::isReachable).toList()));
-    if (machines.size() < REQUIRED_MACHINE_COUNT) {
+    if (machines.size() < REQUIRED_MACHINE_COUNT || needsHandover(saved)) {
       List<WorkerAddress> sources =
           saved.getHoldersList().stream().filter(this::isReachable).map(this::getAddress).toList();
       return (isAvailable(saved) ? chooseTarget(saved, machines) : chooseSalvageTarget(saved))
