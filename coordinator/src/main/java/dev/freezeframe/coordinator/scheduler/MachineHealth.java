@@ -18,6 +18,7 @@ final class MachineHealth {
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
   final RetryPlacement retries;
+  final SlowMachines slowMachines;
 
   private final WorkerPool workers;
   private final RunSchedule.Timers timers;
@@ -27,6 +28,7 @@ final class MachineHealth {
     this.workers = workers;
     this.timers = timers;
     this.failingMachines = new FailingMachines(workers, timers);
+    this.slowMachines = new SlowMachines(workers, timers);
     this.retries = new RetryPlacement(workers, failingMachines, timers);
   }
 
@@ -37,6 +39,10 @@ final class MachineHealth {
     Termination termination = result.getTermination();
     if (termination.getCause() == Termination.Cause.SUCCESS) {
       failingMachines.recordSuccess(machine);
+      slowMachines.recordSave(
+          machine,
+          InputLocality.sumFileBytes(result.getSaved().getBundle().getEntriesList()),
+          result.getPhaseTimes().getSaveMs());
       for (WorkerId failedWorker : EarlierAttempts.listFailedWorkers(state)) {
         failingMachines.recordRefutedFailure(workers.getMachine(failedWorker));
       }
@@ -55,6 +61,8 @@ final class MachineHealth {
 
   /** Returns why each avoided machine is avoided. */
   Map<MachineId, String> describeAvoidedMachines() {
-    return new HashMap<>(failingMachines.getAvoidanceReasons());
+    Map<MachineId, String> reasons = new HashMap<>(slowMachines.getReasons());
+    reasons.putAll(failingMachines.getAvoidanceReasons());
+    return reasons;
   }
 }

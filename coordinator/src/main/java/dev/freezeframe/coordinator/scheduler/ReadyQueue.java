@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.Requirements;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
@@ -34,6 +36,9 @@ final class ReadyQueue {
    * Locality never delays a task in favor of one whose remaining path is this many times shorter.
    */
   private static final int MAX_PRIORITY_RATIO = 2;
+
+  private static final int MIN_BACKLOG_PER_SLOT = 4;
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** Selects the machines that may take a retry. */
   interface MachineFilter {
@@ -67,6 +72,9 @@ final class ReadyQueue {
 
   /** A task that has left the queue stays here until a search encounters it. */
   private final Map<MachineId, NavigableSet<LocalTask>> localTasksByMachine = new HashMap<>();
+
+  /** When {@link #findTaskForSlowMachine} was first called since a task last left the queue. */
+  private OptionalLong stallStartNanos = OptionalLong.empty();
 
   ReadyQueue(Requirements requirements, IntToLongFunction priorities) {
     this.requirements = requirements;
@@ -113,6 +121,7 @@ final class ReadyQueue {
   boolean removeTask(int task) {
     localitiesByTask.remove(task);
     retryFilters.remove(task);
+    stallStartNanos = OptionalLong.empty();
     return unrestrictedTasks.remove(task) || restrictedTasks.remove(task);
   }
 
@@ -149,6 +158,20 @@ final class ReadyQueue {
     return unrestrictedTasks.isEmpty()
         ? OptionalInt.empty()
         : OptionalInt.of(unrestrictedTasks.first());
+  }
+
+  /**
+   * Returns the least urgent task, if it would wait longer for a fast machine than a slow one
+   * takes: the backlog is several times {@code slotCount}, or has stopped moving.
+   */
+  OptionalInt findTaskForSlowMachine(long slotCount, long nowNanos) {
+    stallStartNanos = OptionalLong.of(stallStartNanos.orElse(nowNanos));
+    boolean waitsLong =
+        unrestrictedTasks.size() > MIN_BACKLOG_PER_SLOT * slotCount
+            || nowNanos - stallStartNanos.getAsLong() >= STALL_TIMEOUT.toNanos();
+    return waitsLong && !unrestrictedTasks.isEmpty()
+        ? OptionalInt.of(unrestrictedTasks.last())
+        : OptionalInt.empty();
   }
 
   List<InputLocality> getLocalities(int task) {

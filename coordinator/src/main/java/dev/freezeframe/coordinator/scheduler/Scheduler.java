@@ -287,6 +287,7 @@ public final class Scheduler implements StateListener, SessionListener {
   @Override
   public void onSessionEnded(WorkerSession session) {
     partitions.removeWorker(session.getWorker());
+    health.slowMachines.removeWorker(session.getWorker());
     onWorkerChanged(session.getWorker());
   }
 
@@ -295,6 +296,7 @@ public final class Scheduler implements StateListener, SessionListener {
     if (workers.setLowDiskSpace(session.getWorker(), request.getLowDiskSpace())) {
       pass.request();
     }
+    health.slowMachines.recordWithheldCpu(session.getWorker(), request.getWithheldCpuPercent());
     partitions.recordReport(
         session.getWorker(),
         request.getUnreachable().getWorkersList().stream()
@@ -398,6 +400,9 @@ public final class Scheduler implements StateListener, SessionListener {
       }
     }
     schedules.values().forEach(this::placeEarlyConsumers);
+    if (workers.hasSlowMachines()) {
+      schedules.values().forEach(this::fillSlowWorkers);
+    }
     workers.clearCapacityChanges();
     // Queued attempts would take the slots that another run's fair share needs.
     List<RunSchedule> running =
@@ -430,6 +435,26 @@ public final class Scheduler implements StateListener, SessionListener {
         placeGroup(schedule, List.of(task.get()), worker);
       }
     }
+  }
+
+  private void fillSlowWorkers(RunSchedule schedule) {
+    if (RunStates.isRunning(schedule.getRun().getHeader())) {
+      for (ReadyQueue queue : schedule.getQueues()) {
+        boolean placed = true;
+        while (placed && !isThrottled()) {
+          placed = placeOnSlowWorker(schedule, queue);
+        }
+      }
+    }
+  }
+
+  private boolean placeOnSlowWorker(RunSchedule schedule, ReadyQueue queue) {
+    OptionalInt task = queue.findTaskForSlowMachine(workers.getSlotCount(), thread.getNanoTime());
+    return task.isPresent()
+        && workers
+            .findSlowWorker(queue.requirements)
+            .filter(worker -> placeWithCyclePeers(schedule, task.getAsInt(), worker))
+            .isPresent();
   }
 
   private void fillWorkerQueues(RunSchedule schedule) {

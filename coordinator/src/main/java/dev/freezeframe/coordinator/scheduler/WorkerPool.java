@@ -135,7 +135,7 @@ final class WorkerPool {
   private final SequencedSet<Load> batching = new LinkedHashSet<>();
   private final SequencedSet<Load> increasedLoads = new LinkedHashSet<>();
 
-  /** Workers that are low on disk space, partitioned, or on a failing machine. */
+  /** Workers that are low on disk space, partitioned, or on a failing or slow machine. */
   private final SequencedSet<Load> impaired = new LinkedHashSet<>();
 
   /** Workers that accept work, but have no committed attempt to start when a slot becomes free. */
@@ -146,6 +146,7 @@ final class WorkerPool {
 
   private final Set<MachineId> failingMachines = new HashSet<>();
 
+  private Set<MachineId> slowMachines = Set.of();
   private Set<WorkerId> partitionedWorkers = Set.of();
   private boolean hasNewWorkers;
 
@@ -153,9 +154,12 @@ final class WorkerPool {
   private boolean areAllCapacitiesIncreased;
 
   private long totalExcessMilliCpus;
+  private long totalSlotCount;
 
   void updateWorker(WorkerDescriptor registration, Presence presence) {
     Load load = getLoad(WorkerId.of(registration.getIncarnation()));
+    totalSlotCount += presence == Presence.FENCED ? 0 : registration.getSlots();
+    totalSlotCount -= load.presence == Presence.FENCED ? 0 : load.registration.getSlots();
     load.registration = registration;
     workersByMachine
         .computeIfAbsent(MachineId.of(registration.getAddress()), _ -> new LinkedHashSet<>())
@@ -214,6 +218,30 @@ final class WorkerPool {
   /** See {@link FailingMachines}. */
   void setMachineFailing(MachineId machine, boolean isFailing) {
     setMembership(failingMachines, machine, isFailing);
+    updateAvoidance(machine);
+  }
+
+  /** See {@link SlowMachines}. */
+  void setSlowMachines(Set<MachineId> machines) {
+    Set<MachineId> previous = slowMachines;
+    slowMachines = machines;
+    Stream.concat(previous.stream(), machines.stream()).forEach(this::updateAvoidance);
+  }
+
+  boolean hasSlowMachines() {
+    return !slowMachines.isEmpty();
+  }
+
+  /** Returns a free worker that is avoided for no other reason than its speed. */
+  Optional<WorkerId> findSlowWorker(Requirements requirements) {
+    return impaired.stream()
+        .filter(load -> available.contains(load) && load.backoffCount == 0 && !isFaulty(load))
+        .filter(load -> load.hasCapacityFor(requirements, Scope.AVAILABLE))
+        .map(load -> load.worker)
+        .findFirst();
+  }
+
+  private void updateAvoidance(MachineId machine) {
     workersByMachine
         .getOrDefault(machine, Set.of())
         .forEach(worker -> updateAvoidance(getLoad(worker)));
@@ -225,11 +253,15 @@ final class WorkerPool {
     reconsiderWorkers(load);
   }
 
+  private boolean isFaulty(Load load) {
+    return load.isLowOnDiskSpace
+        || failingMachines.contains(MachineId.of(load.registration.getAddress()))
+        || isPartitioned(load.worker);
+  }
+
   private boolean updateAvoidance(Load load) {
     boolean changed =
-        (load.isLowOnDiskSpace
-                || failingMachines.contains(MachineId.of(load.registration.getAddress()))
-                || isPartitioned(load.worker))
+        (isFaulty(load) || slowMachines.contains(MachineId.of(load.registration.getAddress())))
             ? impaired.add(load)
             : impaired.remove(load);
     if (changed) {
@@ -384,6 +416,11 @@ final class WorkerPool {
                     && isEligible(load, requirements));
   }
 
+  /** Counts the slots of all workers that are not fenced. */
+  long getSlotCount() {
+    return totalSlotCount;
+  }
+
   int getMachineCount() {
     return workersByMachine.size();
   }
@@ -416,8 +453,9 @@ final class WorkerPool {
     return accepting.stream().map(load -> load.registration).toList();
   }
 
+  /** A slow worker does not count, since it takes a task that has waited for long. */
   boolean isAvoided(WorkerId worker, Requirements requirements) {
-    return isAvoided(getLoad(worker), requirements);
+    return isFaulty(getLoad(worker)) && isAvoided(getLoad(worker), requirements);
   }
 
   /**

@@ -112,6 +112,10 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
     controller.setLowDiskSpace(isLow);
   }
 
+  void setWithheldCpuPercent(int percent) {
+    controller.setWithheldCpuPercent(percent);
+  }
+
   WorkerAddress getAddress() {
     return registration.getAddress();
   }

@@ -58,6 +58,7 @@ final class LeaderSession {
   private boolean lowDiskSpace;
   private boolean requestsLease = true;
   private boolean leaving;
+  private int withheldCpuPercent;
   private UnreachablePeers unreachablePeers = UnreachablePeers.getDefaultInstance();
   private long term;
   private long id;
@@ -186,6 +187,11 @@ final class LeaderSession {
     requestLease();
   }
 
+  /** The next heartbeat reports it. */
+  void setWithheldCpuPercent(int percent) {
+    withheldCpuPercent = percent;
+  }
+
   void announceDeparture() {
     leaving = true;
     requestLease();
@@ -264,6 +270,7 @@ final class LeaderSession {
         .setConnectedRelay(connectedRelay)
         .setLowDiskSpace(lowDiskSpace)
         .setLeaving(leaving)
+        .setWithheldCpuPercent(withheldCpuPercent)
         .setUnreachable(unreachablePeers)
         .build();
   }

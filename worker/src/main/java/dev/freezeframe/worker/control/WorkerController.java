@@ -147,6 +147,10 @@ public final class WorkerController {
     session.setRequestsLease(!isStalled);
   }
 
+  public void setWithheldCpuPercent(int percent) {
+    session.setWithheldCpuPercent(percent);
+  }
+
   public void setUnreachablePeers(UnreachablePeers peers) {
     session.setUnreachablePeers(peers);
   }

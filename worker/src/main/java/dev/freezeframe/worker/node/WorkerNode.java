@@ -63,6 +63,7 @@ public final class WorkerNode implements AutoCloseable {
   private final ChannelService channels;
   private final ExecutionService execution;
   private final DiskStallMonitor diskStalls;
+  private final UsageService usage;
 
   private WorkerNode(
       NodeDirectory directory, WorkerConfig config, Incarnation incarnation, Transport transport)
@@ -91,7 +92,7 @@ public final class WorkerNode implements AutoCloseable {
         transport.getRpcServer(), () -> execution.getAttemptCount() >= Math.max(1, config.slots()));
     new MetricsService(execution, storage.getStore(), config.diskQuotaBytes())
         .registerMethods(transport.getRpcServer());
-    UsageService.start(dataDirectory, transport.getRpcServer());
+    usage = UsageService.start(dataDirectory, transport.getRpcServer());
     new ToolchainGuard(storage).registerMethods(transport.getRpcServer());
     new DebugService(execution::findSandbox, execution::recordExec, execution::holdSandbox)
         .registerMethods(transport.getRpcServer());
@@ -198,6 +199,8 @@ public final class WorkerNode implements AutoCloseable {
     links.start(controller);
     controller.start();
     diskStalls.start(controller::setDiskStalled);
+    usage.setWithheldCpuListener(
+        percent -> controlThread.execute(() -> controller.setWithheldCpuPercent(percent)));
     storage.monitorDiskSpace(
         isLow -> controlThread.execute(() -> controller.setLowDiskSpace(isLow)));
     storage.setUnreachableListener(channels::probeWorker);

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.usage;
 
+import dev.freezeframe.protocol.UsageCounter;
 import dev.freezeframe.protocol.UsageReply;
 import dev.freezeframe.protocol.UsageRequest;
 import dev.freezeframe.transport.rpc.MetricsMethods;
@@ -7,6 +8,7 @@ import dev.freezeframe.transport.rpc.RpcServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,38 +16,66 @@ import org.slf4j.LoggerFactory;
 public final class UsageService {
   private static final Logger LOGGER = LoggerFactory.getLogger(UsageService.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TIMER_INTERVAL = Duration.ofMillis(100);
 
   private final MachineCounters counters;
   private final UsageHistory history = new UsageHistory();
+  private final CpuShareMeter cpuShare = new CpuShareMeter();
+  private volatile IntConsumer withheldCpuListener = _ -> {};
 
   private UsageService(MachineCounters counters) {
     this.counters = counters;
   }
 
-  public static void start(Path dataDirectory, RpcServer server) throws IOException {
+  public static UsageService start(Path dataDirectory, RpcServer server) throws IOException {
     UsageService service = new UsageService(new MachineCounters(dataDirectory));
     server.registerMethod(MetricsMethods.READ_USAGE, (_, request) -> service.readUsage(request));
     Thread.ofPlatform().daemon().name("usage-sampler").start(service::sampleContinuously);
+    return service;
+  }
+
+  /** {@code listener} gets the percentage of {@link CpuShareMeter} after each sample. */
+  public void setWithheldCpuListener(IntConsumer listener) {
+    withheldCpuListener = listener;
   }
 
   private void sampleContinuously() {
+    double runningShare = 1;
     while (true) {
       try {
-        takeSample();
+        long[] sample = takeSample();
+        withheldCpuListener.accept(
+            cpuShare.recordInterval(
+                sample[UsageCounter.USAGE_BUSY_CPU_MS_VALUE],
+                sample[UsageCounter.USAGE_STOLEN_CPU_MS_VALUE],
+                runningShare));
       } catch (IOException e) {
         // For example, the process has no free descriptor. The gap is interpolated.
         LOGGER.debug("cannot sample the machine's counters", e);
       }
       try {
-        Thread.sleep(SAMPLE_INTERVAL);
+        runningShare = sleepAndMeasureRunningShare();
       } catch (InterruptedException _) {
         return;
       }
     }
   }
 
-  private synchronized void takeSample() throws IOException {
-    history.addSample(counters.readSample());
+  /** Sleeps in short steps, since a throttled process completes fewer of them. */
+  private static double sleepAndMeasureRunningShare() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long requestedNanos = 0;
+    while (System.nanoTime() - startNanos < SAMPLE_INTERVAL.toNanos()) {
+      Thread.sleep(TIMER_INTERVAL);
+      requestedNanos += TIMER_INTERVAL.toNanos();
+    }
+    return (double) requestedNanos / (System.nanoTime() - startNanos);
+  }
+
+  private synchronized long[] takeSample() throws IOException {
+    long[] sample = counters.readSample();
+    history.addSample(sample);
+    return sample;
   }
 
   private synchronized UsageReply readUsage(UsageRequest request) throws IOException {

@@ -1,0 +1,164 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import com.google.common.math.Quantiles;
+import dev.freezeframe.protocol.MachineId;
+import dev.freezeframe.protocol.WorkerId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Finds the machines that compute or save much more slowly than the median one. Workers report how
+ * much of their CPU time is withheld, and results show how fast outputs are written and sent.
+ */
+final class SlowMachines {
+  private static final Duration EVALUATION_INTERVAL = Duration.ofSeconds(1);
+  private static final double MAX_RELATIVE_CPU_SHARE = 0.6;
+
+  /** Lower, because concurrent saves and slow peers also reduce a machine's rate. */
+  private static final double MAX_RELATIVE_SAVE_RATE = 0.25;
+
+  /** The time of a smaller or shorter save is mostly latency. */
+  private static final long MIN_SAVE_BYTES = 16 << 20;
+
+  private static final long MIN_SLOW_SAVE_MS = 3000;
+
+  /** An avoided machine may save nothing, so it could never show that it has recovered. */
+  private static final Duration SAVE_SAMPLE_LIFETIME = Duration.ofMinutes(1);
+
+  private static final int MIN_COMPARED_COUNT = 3;
+
+  /** At most a tenth of the machines, the slowest, count as slow. */
+  private static final int MACHINES_PER_SLOW_MACHINE = 10;
+
+  /** Sums in which each save halves the weight of the earlier ones. */
+  private static final class SaveHistory {
+    double sizeBytes;
+    double durationMs;
+    long saveCount;
+
+    double getRate() {
+      return sizeBytes / durationMs;
+    }
+  }
+
+  private record Finding(MachineId machine, double relativeSpeed, String activity) {}
+
+  private final WorkerPool workers;
+  private final RunSchedule.Timers timers;
+  private final Map<WorkerId, Integer> cpuPercents = new HashMap<>();
+  private final Map<MachineId, SaveHistory> saves = new HashMap<>();
+  private Map<MachineId, String> reasons = Map.of();
+  private double medianSaveRate = Double.MAX_VALUE;
+  private boolean isEvaluationScheduled;
+
+  SlowMachines(WorkerPool workers, RunSchedule.Timers timers) {
+    this.workers = workers;
+    this.timers = timers;
+  }
+
+  void recordWithheldCpu(WorkerId worker, int withheldPercent) {
+    int percent = 100 - withheldPercent;
+    cpuPercents.put(worker, percent);
+    if (percent < 100 * MAX_RELATIVE_CPU_SHARE) {
+      scheduleEvaluation();
+    }
+  }
+
+  void removeWorker(WorkerId worker) {
+    cpuPercents.remove(worker);
+  }
+
+  void recordSave(MachineId machine, long sizeBytes, long durationMs) {
+    if (sizeBytes < MIN_SAVE_BYTES) {
+      return;
+    }
+    SaveHistory history = saves.computeIfAbsent(machine, _ -> new SaveHistory());
+    history.sizeBytes = history.sizeBytes / 2 + (double) sizeBytes;
+    history.durationMs = history.durationMs / 2 + (double) Math.max(1, durationMs);
+    long saveCount = ++history.saveCount;
+    if (history.durationMs < MIN_SLOW_SAVE_MS) {
+      return;
+    }
+    timers.schedule(
+        SAVE_SAMPLE_LIFETIME,
+        () -> {
+          if (history.saveCount == saveCount) {
+            saves.remove(machine, history);
+          }
+        });
+    // The consumers of this very output are about to be placed.
+    if (history.getRate() < MAX_RELATIVE_SAVE_RATE * medianSaveRate
+        && !reasons.containsKey(machine)) {
+      evaluateMachines();
+    }
+    scheduleEvaluation();
+  }
+
+  Map<MachineId, String> getReasons() {
+    return reasons;
+  }
+
+  private void scheduleEvaluation() {
+    if (!isEvaluationScheduled) {
+      isEvaluationScheduled = true;
+      timers.schedule(
+          EVALUATION_INTERVAL,
+          () -> {
+            isEvaluationScheduled = false;
+            evaluateMachines();
+            if (!reasons.isEmpty()) {
+              scheduleEvaluation();
+            }
+          });
+    }
+  }
+
+  private void evaluateMachines() {
+    Map<MachineId, String> nextReasons = new LinkedHashMap<>();
+    int maxCount = Math.ceilDiv(workers.getMachineCount(), MACHINES_PER_SLOW_MACHINE);
+    List<Finding> findings =
+        Stream.concat(findSlowCpus(), findSlowSaves())
+            .sorted(Comparator.comparingDouble(Finding::relativeSpeed))
+            .toList();
+    for (Finding finding : findings) {
+      if (nextReasons.size() < maxCount) {
+        nextReasons.putIfAbsent(
+            finding.machine(),
+            "its machine %s at %d%% of the median speed"
+                .formatted(finding.activity(), Math.round(100 * finding.relativeSpeed())));
+      }
+    }
+    reasons = nextReasons;
+    workers.setSlowMachines(reasons.keySet());
+  }
+
+  private Stream<Finding> findSlowCpus() {
+    Map<MachineId, Integer> percents = new HashMap<>();
+    cpuPercents.forEach(
+        (worker, percent) -> percents.merge(workers.getMachine(worker), percent, Math::min));
+    double median = computeMedian(percents.values());
+    return percents.entrySet().stream()
+        .filter(entry -> entry.getValue() < MAX_RELATIVE_CPU_SHARE * median)
+        .map(entry -> new Finding(entry.getKey(), entry.getValue() / median, "computes"));
+  }
+
+  private Stream<Finding> findSlowSaves() {
+    double median = computeMedian(saves.values().stream().map(SaveHistory::getRate).toList());
+    medianSaveRate = median > 0 ? median : Double.MAX_VALUE;
+    return saves.entrySet().stream()
+        .filter(entry -> entry.getValue().durationMs >= MIN_SLOW_SAVE_MS)
+        .filter(entry -> entry.getValue().getRate() < MAX_RELATIVE_SAVE_RATE * median)
+        .map(entry -> new Finding(entry.getKey(), entry.getValue().getRate() / median, "saves"));
+  }
+
+  /** Returns 0, which no speed is below, if there are too few values to compare. */
+  private static double computeMedian(Collection<? extends Number> values) {
+    return values.size() < MIN_COMPARED_COUNT ? 0 : Quantiles.median().compute(values);
+  }
+}

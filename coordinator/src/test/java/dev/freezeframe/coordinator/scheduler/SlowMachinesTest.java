@@ -1,0 +1,57 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.protocol.MachineId;
+import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.protocol.WorkerDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Machines {@code a} to {@code d} have each saved 1 GB in 5 s. */
+class SlowMachinesTest {
+  private static final long GIGABYTE = 1_000_000_000;
+  private static final MachineId SLOW = new MachineId("a");
+
+  private final WorkerPool workers = new WorkerPool();
+  private final List<Map.Entry<Duration, Runnable>> timers = new ArrayList<>();
+  private final SlowMachines machines =
+      new SlowMachines(workers, (delay, action) -> timers.add(Map.entry(delay, action)));
+
+  @BeforeEach
+  void recordNormalSaves() {
+    for (String id : List.of("a", "b", "c", "d")) {
+      workers.updateWorker(
+          WorkerDescriptor.newBuilder()
+              .setIncarnation(Incarnation.newBuilder().setWorker(id))
+              .setAddress(WorkerAddress.newBuilder().setWorker(id).setMachine(id))
+              .build(),
+          WorkerPool.Presence.CONNECTED);
+      machines.recordSave(new MachineId(id), GIGABYTE, 5000);
+    }
+  }
+
+  @Test
+  void oneSlowSaveCountsAtOnceAndExpires() {
+    machines.recordSave(SLOW, GIGABYTE, 77_000);
+    assertThat(machines.getReasons())
+        .containsOnly(Map.entry(SLOW, "its machine saves at 9% of the median speed"));
+
+    List.copyOf(timers).stream()
+        .sorted(Map.Entry.<Duration, Runnable>comparingByKey().reversed())
+        .forEach(timer -> timer.getValue().run());
+    assertThat(machines.getReasons()).isEmpty();
+  }
+
+  @Test
+  void slowSmallSaveDoesNotCount() {
+    machines.recordSave(SLOW, 1000, 77_000);
+
+    assertThat(machines.getReasons()).isEmpty();
+  }
+}

@@ -1,0 +1,31 @@
+package dev.freezeframe.worker.usage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CpuShareMeterTest {
+  private final CpuShareMeter meter = new CpuShareMeter();
+
+  @Test
+  void reportsStolenTimeFromTheThirdIntervalOn() {
+    assertThat(
+            IntStream.rangeClosed(1, 4)
+                .map(second -> meter.recordInterval(440L * second, 560L * second, 1)))
+        .containsExactly(0, 0, 56, 56);
+  }
+
+  @Test
+  void reportsThrottlingButNoSingleStall() {
+    assertThat(meter.recordInterval(0, 0, 0.01)).isZero();
+    assertThat(meter.recordInterval(0, 0, 0.2)).isZero();
+    assertThat(meter.recordInterval(0, 0, 0.2)).isEqualTo(80);
+  }
+
+  @Test
+  void ignoresTheFewTicksOfAnIdleMachine() {
+    assertThat(IntStream.rangeClosed(1, 9).map(second -> meter.recordInterval(0, 10L * second, 1)))
+        .containsOnly(0);
+  }
+}
