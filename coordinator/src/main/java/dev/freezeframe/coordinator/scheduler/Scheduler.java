@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -106,6 +108,7 @@ public final class Scheduler implements StateListener, SessionListener {
   private final Proposals proposals;
   private final Sessions sessions;
   private final ControlThread thread;
+  private final Duration fenceTimeout;
   private final CoalescedAction pass;
   private final DeadlockResolver deadlocks;
   private final PartitionResolver partitions;
@@ -113,6 +116,9 @@ public final class Scheduler implements StateListener, SessionListener {
   private final WorkerPool workers = new WorkerPool();
   private final MachineHealth health = new MachineHealth(workers, this::scheduleBeforePass);
   private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
+
+  /** A worker that has just exited may be restarting, so it counts as absent only later. */
+  private final Set<Incarnation> exitedWorkers = new HashSet<>();
 
   /** Placements beyond the limit, since a cycle of channels is placed as a whole. */
   private final Queue<Runnable> deferredProposals = new ArrayDeque<>();
@@ -132,6 +138,7 @@ public final class Scheduler implements StateListener, SessionListener {
     this.proposals = proposals;
     this.sessions = sessions;
     this.thread = thread;
+    this.fenceTimeout = fenceTimeout;
     this.pass = new CoalescedAction(thread, this::runPass);
     this.deadlocks =
         new DeadlockResolver(
@@ -259,7 +266,10 @@ public final class Scheduler implements StateListener, SessionListener {
     WorkerDescriptor registration = cluster.getRegistration(worker);
     WorkerPool.Presence presence;
     if (!cluster.isLive(registration.getIncarnation())) {
-      presence = WorkerPool.Presence.FENCED;
+      presence =
+          exitedWorkers.contains(registration.getIncarnation())
+              ? WorkerPool.Presence.RECONNECTING
+              : WorkerPool.Presence.FENCED;
     } else if (cluster.isDrained(worker)
         || sessions.findEstablished(worker).filter(WorkerSession::isLeaving).isPresent()) {
       presence = WorkerPool.Presence.DRAINED;
@@ -286,6 +296,16 @@ public final class Scheduler implements StateListener, SessionListener {
 
   @Override
   public void onSessionEnded(WorkerSession session) {
+    if (session.isLeaving() && exitedWorkers.add(session.getIncarnation())) {
+      thread.schedule(
+          fenceTimeout,
+          () -> {
+            exitedWorkers.remove(session.getIncarnation());
+            if (cluster.isCurrent(session.getIncarnation())) {
+              onWorkerChanged(session.getWorker());
+            }
+          });
+    }
     partitions.removeWorker(session.getWorker());
     health.slowMachines.removeWorker(session.getWorker());
     onWorkerChanged(session.getWorker());

@@ -60,6 +60,22 @@ final class PreemptionTest {
   }
 
   @Test
+  void restartingWorkerStillCountsAsAnAlternative() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    SimulatedWorker restarted = scenario.getWorkerOf(0);
+    scenario
+        .simulation
+        .getWorkers()
+        .forEach(worker -> worker.setLowDiskSpace(!worker.equals(restarted)));
+
+    restarted.terminate(Duration.ofMillis(500));
+
+    assertThat(scenario.finishRun()).containsExactly(2);
+    assertThat(scenario.getWorkerOf(0).getId()).isEqualTo(restarted.getId());
+  }
+
+  @Test
   void allWorkersCanLeaveTogether() {
     scenario.addTask(computeFor(1)).addOutputs("output");
     scenario.startRun();
