@@ -82,9 +82,10 @@ public final class FreezeframeClient implements AutoCloseable {
   /** Like {@link #submitPlan}, with the result of {@link #compressPlan}. */
   public RunStatus submitCompressedPlan(
       byte[] plan, @Nullable String sources, SubmitOptions options) {
+    ApiCall call = ApiCall.post("/v1/runs");
+    options.coOwners().forEach(name -> call.withQuery("co_owner", name));
     return requestStatus(
-        ApiCall.post("/v1/runs")
-            .withQuery("paused", options.paused())
+        call.withQuery("paused", options.paused())
             .withQuery("no_cache", options.noCache())
             .withQuery("on_failure", options.onFailure())
             .withQuery(

@@ -2,6 +2,8 @@ package dev.freezeframe.cli.command;
 
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.SubmitOptions;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -32,7 +34,13 @@ public final class SubmissionOptions {
       description = "Neither reuse the results of other runs nor offer any to them.")
   boolean noCache;
 
+  @Option(
+      names = "--co-owner",
+      paramLabel = "USER",
+      description = "Let this user cancel and delete the run too. Repeatable.")
+  List<String> coOwners = new ArrayList<>();
+
   public SubmitOptions toSubmitOptions() {
-    return new SubmitOptions(paused, onFailure, idempotencyKey, noCache);
+    return new SubmitOptions(paused, onFailure, idempotencyKey, noCache, List.copyOf(coOwners));
   }
 }

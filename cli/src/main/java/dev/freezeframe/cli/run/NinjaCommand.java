@@ -436,6 +436,7 @@ public final class NinjaCommand extends CliCommand {
             ? OnFailure.CONTINUE
             : options.onFailure(),
         key == null || runCount == 1 ? key : key + "." + runCount,
-        options.noCache() || rebuild);
+        options.noCache() || rebuild,
+        options.coOwners());
   }
 }

@@ -139,6 +139,7 @@ public final class RunManager {
             .setEpoch(FIRST_EPOCH)
             .setDirectiveVersion(FIRST_DIRECTIVE_VERSION)
             .setSubmittedBy(created.getUser())
+            .addAllCoOwners(created.getCoOwnersList())
             .setIdempotencyKey(created.getIdempotencyKey())
             .setFailurePolicy(created.getFailurePolicy())
             .setOrdersConflictingWrites(

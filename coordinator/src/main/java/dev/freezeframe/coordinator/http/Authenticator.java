@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 /** Finds the user that a token belongs to. Thread-safe. */
 public final class Authenticator {
   /** The user whose first token is in the configuration, until a replicated one replaces it. */
-  private static final String INITIAL_USER = "admin";
+  public static final String INITIAL_USER = "admin";
 
   private record Index(
       Map<String, User> replicatedUsers,

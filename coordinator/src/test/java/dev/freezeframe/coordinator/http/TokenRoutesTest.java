@@ -14,6 +14,9 @@ import dev.freezeframe.api.cluster.TokenInfo;
 import dev.freezeframe.api.cluster.TokenRequest;
 import dev.freezeframe.api.cluster.Tokens;
 import dev.freezeframe.api.cluster.UserRole;
+import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException.Kind;
 import dev.freezeframe.client.FreezeframeClient;
@@ -45,6 +48,33 @@ class TokenRoutesTest {
     catchFailure(
         Kind.UNAUTHORIZED,
         () -> new TokenClient(engineer.getConnection()).createToken("zoë", UserRole.ADMIN, true));
+  }
+
+  @Test
+  void onlyOwnersAndAdministratorsCancelAndDelete() {
+    FreezeframeClient nightly = connectAs("nightly", UserRole.ENGINEER);
+    FreezeframeClient alice = connectAs("alice", UserRole.ENGINEER);
+    FreezeframeClient bob = connectAs("bob", UserRole.ENGINEER);
+    assertRefused("co_owner \"bbo\"", () -> submitWithCoOwner(nightly, "bbo"));
+
+    for (FreezeframeClient owner : List.of(nightly, bob, admin)) {
+      String run = submitWithCoOwner(nightly, "bob");
+      assertThat(catchFailure(Kind.UNAUTHORIZED, () -> alice.cancelRun(run)))
+          .hasMessageContaining("belongs to nightly");
+      assertThat(alice.pauseRun(run, createCommand().build()).state()).isEqualTo(RunState.FROZEN);
+      assertThat(owner.cancelRun(run).state()).isEqualTo(RunState.CANCELLED);
+      catchFailure(Kind.UNAUTHORIZED, () -> alice.deleteRun(run));
+      owner.deleteRun(run);
+    }
+
+    assertThat(admin.listRuns().runs()).isEmpty();
+  }
+
+  private static String submitWithCoOwner(FreezeframeClient client, String coOwner) {
+    var options = new SubmitOptions(false, OnFailure.STOP, null, false, List.of(coOwner));
+    return client
+        .submitPlan(ApiCluster.createPlan(ApiCluster.createTask("a")), null, options)
+        .run();
   }
 
   @Test

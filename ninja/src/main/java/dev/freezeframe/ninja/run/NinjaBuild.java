@@ -181,7 +181,8 @@ public final class NinjaBuild {
                       options.paused(),
                       options.onFailure(),
                       pending.getIdempotencyKey(),
-                      options.noCache())),
+                      options.noCache(),
+                      options.coOwners())),
           saved);
     } finally {
       // After a failed upload, the state directory must stay locked until the write has ended.

@@ -556,7 +556,7 @@ class NinjaRecordsIT {
     try (var loader = new BuildLoader(project.getBuildDirectory(), "build.ninja", _ -> {})) {
       NinjaBuild build =
           loader.loadForNewRun(NinjaProject.createBuildOptions(List.of())).orElseThrow();
-      var options = new SubmitOptions(true, OnFailure.STOP, null, false);
+      var options = new SubmitOptions(true, OnFailure.STOP, null);
       PlannedRun plan = build.planRun(Optional::empty).orElseThrow();
       run = new TestRun(cluster, build.submitRun(cluster.getClient(), plan, options).run());
     }

@@ -28,6 +28,7 @@ final class RequestFingerprints {
                 .setSettings(plan.getSettings().toBuilder().clearToolchains())
                 .setPaused(options.getPaused())
                 .setFailurePolicy(options.getFailurePolicy())
+                .addAllCoOwners(options.getCoOwnersList())
                 .build()));
     plan.getTasksList().parallelStream()
         .map(task -> plan.getSettings().hasWorkspace() ? removeToolchain(task) : task)

@@ -68,6 +68,7 @@ record RunRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private void cancelRun(ApiExchange exchange) throws IOException, InterruptedException {
+    checkOwner(exchange, "cancel");
     RunCancelled.Builder cancelled =
         RunCancelled.newBuilder().setUser(exchange.getUser().getName());
     readExpectedEpoch(exchange).ifPresent(cancelled::setExpectedEpoch);
@@ -82,11 +83,17 @@ record RunRoutes(CoordinatorService service) implements RouteGroup {
 
   private void deleteRun(ApiExchange exchange) throws IOException, InterruptedException {
     String run = exchange.getPathParameter("run");
+    checkOwner(exchange, "delete");
     RunDeleted.Builder deleted = RunDeleted.newBuilder();
     readExpectedEpoch(exchange).ifPresent(deleted::setExpectedEpoch);
     Futures.await(
         service.commitRecord(LogRecord.newBuilder().setRun(run).setRunDeleted(deleted).build()));
     exchange.sendJson(Map.of("deleted", run));
+  }
+
+  private void checkOwner(ApiExchange exchange, String action) throws InterruptedException {
+    RunView run = Futures.await(service.getRun(exchange.getPathParameter("run")));
+    RunOwners.checkOwner(exchange.getUser(), run.header(), action);
   }
 
   private static Optional<Long> readExpectedEpoch(ApiExchange exchange) throws IOException {

@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.ApiExchange;
+import dev.freezeframe.coordinator.http.Authenticator;
 import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
@@ -23,6 +24,7 @@ import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.workflow.WorkflowPlanner;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Creates a run from a serialized workflow plan, which is verified and prioritized here. */
@@ -144,6 +146,13 @@ final class SubmitRoute implements RouteGroup {
                     "idempotency_key",
                     exchange.findQueryParameter("idempotency_key").orElse(""),
                     MAX_KEY_LENGTH));
+    for (String name : new TreeSet<>(exchange.getQueryParameters("co_owner"))) {
+      if (!service.getUsers().containsKey(name) && !name.equals(Authenticator.INITIAL_USER)) {
+        throw ApiException.createInvalidRequest(
+            "co_owner \"" + name + "\" is not the name of a token");
+      }
+      options.addCoOwners(name);
+    }
     Optional<String> uploadId = exchange.findQueryParameter("sources");
     if (uploadId.isPresent()) {
       options.setSources(uploads.getSavedBundle(uploadId.get()));

@@ -24,6 +24,7 @@ operations:
       on_failure: {enum: [stop, continue, hold, freeze], default: stop}
       idempotency_key: {description: A second submission by this user with the same key returns the first run.}
       no_cache: {type: boolean, default: false, description: Neither use the action cache nor add to it.}
+      co_owner: {description: Another user who may cancel and delete the run. Repeatable.}
       sources: {description: The ID of the upload that holds the plan's sources.}
     request:
       application/x-protobuf: {schema: {description: A WorkflowPlan.}}
