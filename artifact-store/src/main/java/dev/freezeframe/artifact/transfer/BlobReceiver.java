@@ -169,7 +169,7 @@ final class BlobReceiver {
       throws IOException {
     request.addAllDigests(claimed.keySet());
     List<Digest> missing = new ArrayList<>();
-    try (PeerStream stream = client.requestBlobs(source, request.build())) {
+    try (PeerStream stream = client.requestBlobs(source, request.build()).enableCompression()) {
       for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
         BlobReply reply = stream.readMessage(BlobReply.parser());
         switch (reply.getAnswerCase()) {

@@ -51,6 +51,7 @@ final class BlobSender {
   }
 
   void sendBlobs(BlobRequest request, RpcStream stream) throws IOException, InterruptedException {
+    stream.enableCompression();
     boolean usesLargeBuffer =
         FetchBatch.sumSizes(request.getDigestsList()) > SMALL_BUFFER_BYTES
             && largeBufferPermits.tryAcquire();
@@ -76,6 +77,7 @@ final class BlobSender {
    * A holder refuses a blob that is in demand, so that further consumers form a distribution tree.
    */
   void sendRanges(RangeRequest request, RpcStream stream) throws IOException, InterruptedException {
+    stream.enableCompression();
     Digest digest = request.getDigest();
     if (request.hasForwardTo()) {
       // Forwarded bytes cost CPU time twice, which a saturated cluster takes from its tasks.

@@ -48,6 +48,7 @@ final class BundleReceiver {
 
   /** Returns the receipt for the pinned bundle. */
   Incarnation receiveBundle(PinnedBundles pins) throws IOException {
+    stream.enableCompression();
     try (Reservation reservation = store.createReservation()) {
       while (true) {
         PutFrame frame = readMessage(PutFrame.parser());

@@ -57,6 +57,15 @@ final class PeerStream implements AutoCloseable {
     return started;
   }
 
+  /**
+   * See {@link RpcStream#enableCompression}. Only workers call it, so no coordinator spends time on
+   * zstd.
+   */
+  PeerStream enableCompression() {
+    stream.enableCompression();
+    return this;
+  }
+
   InputStream getInput() {
     return input;
   }

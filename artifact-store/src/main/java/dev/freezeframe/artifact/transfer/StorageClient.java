@@ -207,7 +207,7 @@ public final class StorageClient {
       PutRequest request,
       Duration idleTimeout)
       throws RpcException {
-    PeerStream stream = openUploadStream(worker, request, idleTimeout);
+    PeerStream stream = openUploadStream(worker, request, idleTimeout).enableCompression();
     List<WorkerAddress> forwarders =
         peers.stream()
             .filter(peer -> !peer.getMachine().equals(worker.getMachine()) && !isSuspect(peer))
@@ -302,12 +302,14 @@ public final class StorageClient {
   }
 
   PeerStream requestRanges(RangeRoute route) throws RpcException {
-    return monitor.openStream(
-        route.worker(),
-        route.connectionIndex(),
-        StorageMethods.GET_RANGES,
-        route.request(),
-        READ_TIMEOUT);
+    return monitor
+        .openStream(
+            route.worker(),
+            route.connectionIndex(),
+            StorageMethods.GET_RANGES,
+            route.request(),
+            READ_TIMEOUT)
+        .enableCompression();
   }
 
   /**

@@ -239,6 +239,11 @@ final class StorageNode implements RpcServer, Closeable {
     }
 
     @Override
+    public void enableCompression() {
+      stream.enableCompression();
+    }
+
+    @Override
     public void close() {
       stream.close();
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
@@ -43,6 +44,9 @@ final class MultiplexedStream implements RpcStream {
   /** What all streams of the process together may add to their receive windows. */
   private static final Semaphore EXTRA_CREDITS = new Semaphore(6);
 
+  /** A frame that is ready to be sent, and the bytes of the window that it takes. */
+  private record OutgoingChunk(FrameBuffer frame, int length) {}
+
   private final StreamMultiplexer multiplexer;
   private final long id;
   private final WaitTimeout timeout;
@@ -50,6 +54,9 @@ final class MultiplexedStream implements RpcStream {
   private final Condition stateChanged;
   private final InputStream input = new Input();
   private final OutputStream output = new Output();
+
+  /** Used by the writing thread. */
+  private volatile Optional<CompressionPolicy> compression = Optional.empty();
 
   // Guarded by lock.
   private final ReceiveQueue receiveQueue = new ReceiveQueue();
@@ -101,23 +108,54 @@ final class MultiplexedStream implements RpcStream {
 
   @Override
   public void sendChunks(long byteCount, ChunkHandler producer) throws IOException {
-    Deque<FrameBuffer> batch = new ArrayDeque<>();
+    Deque<OutgoingChunk> batch = new ArrayDeque<>();
     try {
       for (long remainingBytes = byteCount; remainingBytes > 0; ) {
         int chunkCount = awaitSendWindow((int) Math.min(remainingBytes, MAX_CHUNK_BYTES));
         while (batch.size() < chunkCount && remainingBytes > 0) {
           int length = (int) Math.min(remainingBytes, MAX_CHUNK_BYTES);
-          batch.add(FrameBuffer.acquireBulkFrame());
-          ByteBuffer content = batch.getLast().getContent();
-          content.put(RpcFrame.DATA).putLong(id).limit(RpcFrame.HEADER_BYTES + length);
-          producer.handleChunk(content.slice());
+          batch.add(new OutgoingChunk(produceFrame(length, producer), length));
           remainingBytes -= length;
         }
         sendBatch(batch);
       }
     } finally {
-      batch.forEach(FrameBuffer::releaseMemory);
+      batch.forEach(chunk -> chunk.frame().releaseMemory());
     }
+  }
+
+  @Override
+  public void enableCompression() {
+    if (ChunkCompression.isAvailable()) {
+      multiplexer.acceptCompression();
+      compression = Optional.of(new CompressionPolicy(System::nanoTime));
+    }
+  }
+
+  private FrameBuffer produceFrame(int length, ChunkHandler producer) throws IOException {
+    FrameBuffer frame = FrameBuffer.acquireBulkFrame();
+    try {
+      ByteBuffer content = frame.getContent();
+      content.put(RpcFrame.DATA).putLong(id).limit(RpcFrame.HEADER_BYTES + length);
+      producer.handleChunk(content.slice());
+      if (!isCompressing() || !compression.orElseThrow().shouldCompress(length)) {
+        return frame;
+      }
+      long startNanos = System.nanoTime();
+      Optional<byte[]> compressed = ChunkCompression.tryCompress(frame, id);
+      compression
+          .orElseThrow()
+          .recordAttempt(compressed.isPresent(), System.nanoTime() - startNanos);
+      compressed.ifPresent(_ -> frame.releaseMemory());
+      return compressed.map(FrameBuffer::wrapArray).orElse(frame);
+    } catch (IOException | RuntimeException e) {
+      frame.releaseMemory();
+      throw e;
+    }
+  }
+
+  private boolean isCompressing() {
+    return compression.isPresent() && multiplexer.doesPeerAcceptCompression();
   }
 
   @Override
@@ -356,14 +394,21 @@ final class MultiplexedStream implements RpcStream {
     }
   }
 
-  private void sendBatch(Deque<FrameBuffer> batch) throws RpcException {
+  private void sendBatch(Deque<OutgoingChunk> batch) throws RpcException {
     lock.lock();
     try {
       // Other streams may have filled the connection's queue since awaitSendWindow.
       awaitWritable(0);
       while (!batch.isEmpty()) {
-        sendWindowBytes -= batch.getFirst().getContent().remaining();
-        multiplexer.sendFrame(batch.removeFirst());
+        sendWindowBytes -= batch.getFirst().length();
+        FrameBuffer frame = batch.removeFirst().frame();
+        // A queue of small frames would hold far more memory than the connection's limit.
+        if (frame.getContent().limit() < FrameBuffer.BULK_FRAME_BYTES / 4
+            || !frame.getContent().isDirect()) {
+          multiplexer.sendFrame(frame.moveToArray());
+        } else {
+          multiplexer.sendFrame(frame);
+        }
       }
     } finally {
       lock.unlock();
@@ -403,8 +448,18 @@ final class MultiplexedStream implements RpcStream {
     }
 
     @Override
-    public void write(byte[] source, int offset, int length) throws RpcException {
+    public void write(byte[] source, int offset, int length) throws IOException {
       Objects.checkFromIndexSize(offset, length, source.length);
+      if (length >= CompressionPolicy.MIN_CHUNK_BYTES && isCompressing()) {
+        ByteBuffer bytes = ByteBuffer.wrap(source, offset, length);
+        sendChunks(
+            length,
+            chunk -> {
+              chunk.put(0, bytes, bytes.position(), chunk.remaining());
+              bytes.position(bytes.position() + chunk.remaining());
+            });
+        return;
+      }
       for (int remaining = length; remaining > 0; remaining -= MAX_CHUNK_BYTES) {
         writeChunk(source, offset + length - remaining, Math.min(remaining, MAX_CHUNK_BYTES));
       }

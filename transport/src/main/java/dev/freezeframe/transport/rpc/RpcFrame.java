@@ -20,6 +20,12 @@ record RpcFrame(byte type, long streamId, FrameBuffer buffer) {
   /** The sender's last frame of the stream; the payload is an {@code RpcClose}. */
   static final byte CLOSE = 5;
 
+  /** Like {@link #DATA}, but the payload is one zstd frame. The window counts its content. */
+  static final byte COMPRESSED_DATA = 6;
+
+  /** Permits {@link #COMPRESSED_DATA} on the connection, in the opposite direction. */
+  static final byte ACCEPT_COMPRESSION = 7;
+
   static final int HEADER_BYTES = 1 + Long.BYTES;
 
   static RpcFrame decode(FrameBuffer frame) throws ProtocolException {

@@ -29,6 +29,12 @@ public interface RpcStream extends AutoCloseable {
    */
   void sendChunks(long byteCount, ChunkHandler producer) throws IOException;
 
+  /**
+   * Compresses further output where that pays, once the peer has called this for any stream of the
+   * connection. The reader does not notice it.
+   */
+  default void enableCompression() {}
+
   /** Releases the stream, from any thread. A direction that has not ended is cancelled. */
   @Override
   void close();

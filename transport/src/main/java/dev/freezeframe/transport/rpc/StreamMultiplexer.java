@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -18,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 /** The open streams of one connection. They share its lock, and its bandwidth in FIFO order. */
 final class StreamMultiplexer {
   static final int MAX_STREAM_COUNT = 4_096;
+  private static final long NO_STREAM_ID = -1;
 
   private final FrameConnection connection;
   private final Lock lock = new ReentrantLock();
   private final Map<Long, MultiplexedStream> streams = new ConcurrentHashMap<>();
   private final SequencedSet<Condition> waitingWriters = new LinkedHashSet<>();
   private volatile @Nullable RpcException failure;
+  private final AtomicBoolean acceptsCompression = new AtomicBoolean();
+  private volatile boolean peerAcceptsCompression;
 
   StreamMultiplexer(FrameConnection connection) {
     this.connection = connection;
@@ -55,11 +59,25 @@ final class StreamMultiplexer {
   /** Frames of a stream that this end has closed are dropped. */
   void dispatchFrame(RpcFrame frame) throws IOException {
     MultiplexedStream stream = streams.get(frame.streamId());
+    if (frame.type() == RpcFrame.ACCEPT_COMPRESSION) {
+      peerAcceptsCompression = true;
+    }
     if (stream == null) {
       frame.buffer().releaseMemory();
     } else {
-      stream.receiveFrame(frame);
+      stream.receiveFrame(
+          frame.type() == RpcFrame.COMPRESSED_DATA ? ChunkCompression.decompress(frame) : frame);
     }
+  }
+
+  void acceptCompression() {
+    if (!acceptsCompression.getAndSet(true)) {
+      sendFrame(RpcFrame.encode(RpcFrame.ACCEPT_COMPRESSION, NO_STREAM_ID));
+    }
+  }
+
+  boolean doesPeerAcceptCompression() {
+    return peerAcceptsCompression;
   }
 
   /** A dropped frame needs no handling: the connection is closing, which fails every stream. */

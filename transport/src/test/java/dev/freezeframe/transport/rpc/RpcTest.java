@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +85,35 @@ class RpcTest {
     StringValue request = StringValue.of("x".repeat(5 * MultiplexedStream.WINDOW_BYTES));
 
     assertThat(client.call(address, ECHO, request, TIMEOUT)).isEqualTo(request);
+  }
+
+  @Test
+  void compressedStreamDeliversChunksOfAnySizeAndEntropy() throws Exception {
+    Random random = new Random(1);
+    List<byte[]> parts = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      byte[] part = new byte[1 + random.nextInt(1 << (6 + index % 15))];
+      if (index % 4 == 0) {
+        random.nextBytes(part);
+      } else {
+        Arrays.fill(part, 0, part.length / 2, (byte) index);
+      }
+      parts.add(part);
+    }
+    server.registerStream(
+        STREAM,
+        (_, _, stream) -> {
+          stream.enableCompression();
+          stream.getInputStream().transferTo(stream.getOutputStream());
+        });
+
+    try (RpcStream stream = client.openStream(address, STREAM, REQUEST, TIMEOUT)) {
+      stream.enableCompression();
+      for (byte[] part : parts) {
+        stream.getOutputStream().write(part);
+        assertThat(stream.getInputStream().readNBytes(part.length)).isEqualTo(part);
+      }
+    }
   }
 
   @Test
