@@ -109,7 +109,7 @@ static void write_integers(const uint64_t *values, size_t count) {
 
 static int64_t write_heartbeat(void) {
   static int64_t previous_time_ms;
-  int64_t time_ms = read_clock_ms(CLOCK_REALTIME);
+  int64_t time_ms = read_witness_clock_ms(CLOCK_REALTIME);
   WRITE_RECORD(HEARTBEAT, time_ms - previous_time_ms);
   return previous_time_ms = time_ms;
 }
@@ -265,12 +265,12 @@ static bool read_messages(int connection) {
 static void call_safepoint(void) {
   static int connection = -1;
   if (connection < 0) connection = connect_to_worker(MODE_PREEMPTIVE);
-  int64_t call_time_ms = read_clock_ms(CLOCK_REALTIME);
+  int64_t call_time_ms = read_witness_clock_ms(CLOCK_REALTIME);
   begin_request(FRAME_SAFEPOINT);
   put_string("trigger");
   write_request(connection);
   read_reply(connection);
-  WRITE_RECORD(SAFEPOINT, call_time_ms, read_clock_ms(CLOCK_REALTIME));
+  WRITE_RECORD(SAFEPOINT, call_time_ms, read_witness_clock_ms(CLOCK_REALTIME));
 }
 
 /* Runs the timers on a clock that skips most of a freeze, so that a resume causes no burst. */

@@ -10,6 +10,8 @@ import hashlib
 import itertools
 import os
 import random
+import socket
+import struct
 import sys
 import threading
 import time
@@ -24,11 +26,27 @@ BLOCK_BYTES = 4 << 20
 PAYLOAD_BYTES = 100
 SCRATCH_WRITE_BYTES = 65536
 SCRATCH_WRITE_COUNT = 16
+SO_TIMESTAMPNS = 35
+TIMESPEC = struct.Struct("ll")
 UNSUPPORTED_ARGUMENTS = {"echo", "receive_limit", "safepoint_interval_ms"}
 
 
 def parse_task_index(task_id: str) -> int:
     return int(task_id.rpartition("/")[2])
+
+
+class WitnessClock:
+    """The machine's wall time, as in support.h: the kernel stamps a datagram with it."""
+
+    def __init__(self) -> None:
+        self.sender, self.receiver = socket.socketpair(type=socket.SOCK_DGRAM)
+        self.receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+
+    def read_time_ms(self) -> int:
+        self.sender.send(b".")
+        _, [(_, _, timestamp)], _, _ = self.receiver.recvmsg(1, socket.CMSG_SPACE(TIMESPEC.size))
+        seconds, nanoseconds = TIMESPEC.unpack(timestamp)
+        return int(seconds * 1000 + nanoseconds // 1_000_000)
 
 
 class Program:
@@ -44,6 +62,7 @@ class Program:
                 self.options[name] = int(value)
         self.index = parse_task_index(os.environ["FREEZEFRAME_TASK"])
         self.report = bytearray()
+        self.clock = WitnessClock()
         self.heartbeat_time_ms = 0
         self.finished = threading.Event()
 
@@ -53,7 +72,7 @@ class Program:
             self.report.extend([group | 128 for group in groups[:-1]] + groups[-1:])
 
     def write_heartbeat(self) -> int:
-        time_ms = max(time.time_ns() // 1_000_000, self.heartbeat_time_ms)
+        time_ms = max(self.clock.read_time_ms(), self.heartbeat_time_ms)
         self.write_record(HEARTBEAT, time_ms - self.heartbeat_time_ms)
         self.heartbeat_time_ms = time_ms
         return time_ms

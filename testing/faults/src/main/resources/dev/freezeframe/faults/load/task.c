@@ -88,7 +88,7 @@ static void record_activity(struct activity *activity, int64_t number, int64_t n
 }
 
 static int64_t record_heartbeat(void) {
-  int64_t now_ms = read_clock_ms(CLOCK_MONOTONIC);
+  int64_t now_ms = read_witness_clock_ms(CLOCK_MONOTONIC);
   if (now_ms - heartbeats.last_ms > MAX_GAP_TICKS * tick_ms) heartbeats.line_number = 0;
   record_activity(&heartbeats, heartbeats.last_number + 1, now_ms);
   return now_ms;
