@@ -17,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +27,11 @@ import java.util.stream.Stream;
  */
 public final class RepairPlanner {
   private static final int REQUIRED_MACHINE_COUNT = 2;
+
+  /** Ranking all workers for each bundle would limit repair on a large cluster. */
+  private static final int MAX_RANKED_TARGET_COUNT = 16;
+
+  private record AuditedTarget(WorkerAddress address, Set<String> intactBundles) {}
 
   /** What is known about the copy of a recorded holder. */
   private enum CopyState {
@@ -42,6 +50,7 @@ public final class RepairPlanner {
   private final Map<WorkerId, PinAudit> audits;
   private final Set<WorkerId> unresponsiveWorkers;
   private final List<WorkerAddress> targets;
+  private final List<AuditedTarget> auditedTargets = new ArrayList<>();
   private final RepairTransfers transfers;
   private final long round;
 
@@ -62,6 +71,12 @@ public final class RepairPlanner {
     this.audits = audits;
     this.targets = listTargets(cluster);
     this.round = round;
+    for (WorkerAddress target : targets) {
+      PinAudit audit = audits.get(WorkerId.of(target));
+      if (audit != null) {
+        auditedTargets.add(new AuditedTarget(target, audit.intactBundles()));
+      }
+    }
   }
 
   /** Returns the workers that may receive new copies. */
@@ -168,10 +183,24 @@ public final class RepairPlanner {
   }
 
   private Optional<WorkerAddress> chooseTarget(SavedBundle saved, Set<MachineId> excludedMachines) {
-    return targets.stream()
-        .filter(target -> !excludedMachines.contains(MachineId.of(target)))
-        .filter(target -> transfers.permitsTransfer(saved.getBundle(), WorkerId.of(target)))
-        .min(createTargetOrder(saved));
+    String bundleId = saved.getBundle().getId();
+    Predicate<WorkerAddress> isPermitted =
+        target ->
+            !excludedMachines.contains(MachineId.of(target))
+                && transfers.permitsTransfer(saved.getBundle(), WorkerId.of(target));
+    long firstIndex =
+        new SplittableRandom(((long) bundleId.hashCode() << Integer.SIZE) + round).nextInt();
+    Stream<WorkerAddress> sample =
+        IntStream.range(0, targets.size())
+            .mapToObj(offset -> targets.get(Math.floorMod(firstIndex + offset, targets.size())))
+            .filter(isPermitted)
+            .limit(MAX_RANKED_TARGET_COUNT);
+    Stream<WorkerAddress> earlierHolders =
+        auditedTargets.stream()
+            .filter(target -> target.intactBundles().contains(bundleId))
+            .map(AuditedTarget::address)
+            .filter(isPermitted);
+    return Stream.concat(earlierHolders, sample).min(createTargetOrder(saved));
   }
 
   /** Looks for an unrecorded copy, or for damaged copies that may complete each other. */

@@ -148,6 +148,20 @@ class RepairPlannerTest {
   }
 
   @Test
+  void findsAReplacedCopyAmongManyTargets() {
+    for (int index = 0; index < 1000; index++) {
+      registerWorker(createIncarnation(new WorkerId("d" + index), 1));
+    }
+    drainedMachines.add(new MachineId("a"));
+
+    for (String worker : List.of("d0", "d500")) {
+      audits.clear();
+      addAuditedCopy(worker);
+      assertThat(planTarget()).isEqualTo(worker);
+    }
+  }
+
+  @Test
   void aReplacedCopyOnAFailingTargetBlocksNoRepair() {
     registerWorker(createIncarnation(new WorkerId("d"), 1));
     drainedMachines.add(new MachineId("a"));
