@@ -25,12 +25,17 @@ class ShellBehaviorIT {
   void inheritsTheAttributesOfTheStartingShell() {
     // The limit on file locks holds the sandbox's tag.
     String command =
-        "grep -v 'file locks' /proc/self/limits; cat /proc/self/personality /proc/self/oom_score_adj;"
+        "grep -v 'file locks' /proc/self/limits; cat /proc/self/personality;"
             + " grep -E '^(Umask|Cpus_allowed|THP_enabled)' /proc/self/status; nice";
     String expected =
         CommandRunner.forProgram(STARTING_SHELL).run("sh", "-c", command).expectSuccess().stdout();
 
     assertThat(runTask("(" + command + ") >out")).isEqualTo(expected).contains(" 777 ");
+  }
+
+  @Test
+  void hasTheHighestOomScore() {
+    assertThat(runTask("cat /proc/self/oom_score_adj >out")).isEqualTo("1000\n");
   }
 
   @Test
