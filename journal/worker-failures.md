@@ -1,0 +1,47 @@
+# Slow, broken and lost machines
+
+## Problem
+
+At 817b4cac:
+
+- One of three workers lacked a tool. Being the first to be free again, it took the retries too, and failed over half of a run despite `retries: 3`.
+- A task that killed its worker was rerun without a limit, and the OOM killer preferred the worker to a task of 100 MiB.
+- Killing 4 of 12 workers turned a build of 21 s into 84: 15 s for the fence, and 60 s of grace for one short producer.
+- On 496 machines, one whose host withheld 56% of its CPU time got the link of its own slow object and three tests. The tail was 52 s.
+- Repair used 0.6 cores for an idle run of a million tasks, and its backlog reached 148,000 bundles.
+
+## Options and choices
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| When is a machine broken? | Consecutive failures: an error in a common header would remove one machine after another. | Three failures of tasks that then passed elsewhere, with no success between them. |
+| How long does a retry wait for another machine? | Forever, which can deadlock. A flat 10 s, after which tasks of 25 s return to the broken machine before any evidence exists. | 10 s, extended while the machine's last three tasks have failed. |
+| Who fails a task that crashes workers? | The applier of the fence, which would change the effect of a released record. | The leader, through a new record. After three crashes tasks avoid each other, or bystanders would move in step with the culprit and fail with it. |
+| When is a worker known to be dead? | A refused connection, which a firewall can produce while the tasks execute. | Its own report after it has killed its tasks, or a successor. |
+| When does a producer run again? | At once: a restart of all workers would rerun every final output, and a rerun discards running consumers. | After waiting as long as the rerun costs, from 10 s to the grace period. |
+| What does a leaving worker copy? | Everything, as a drain does: each restart would move a whole disk. | Only what no other worker can serve. |
+| How is speed measured? | Durations against estimates, which default to 1 s, or against a task's group, whose p99 is twelve times its median. | Stolen CPU time, the worker's missed timers, and the rate of large saves. |
+
+An exit at first counted as absence for the scheduler too. A restart by SIGTERM could then have restarted receivers for memory, which the lease's 15 s had prevented. It now counts as reconnecting for that long.
+
+## Figures
+
+Repair, in CPU time of one thread, on a synthetic view of 1,000,000 succeeded tasks and 2,000 workers with empty audits. Three alternating runs on a loaded 32-core VM:
+
+| | Before | After |
+| --- | --- | --- |
+| Idle pass, ms (`RunScanner`) | 411, 639, 548 | 9, 10, 9 |
+| Choosing one target, µs (16 sampled workers instead of all) | 197, 269, 228 | 12, 16, 18 |
+
+The nightly with 600 tasks, on 12 one-slot workers that share 8 reserved cores of that VM, without start-up caches. Seconds, one run each, in this order on one cluster:
+
+| | 817b4cac | After |
+| --- | --- | --- |
+| No fault, on the cold cluster | 32.8 | 32.6 |
+| One worker stopped for 450 of every 500 ms (another seed) | 28.7 | 27.5 |
+| SIGKILL for 4 workers at 40% | 88.7, with 47 reruns | 30.1, with 4 reruns |
+| SIGTERM for 4 workers at 40% | | 30.6, with 1 rerun |
+
+These runs prove little. The cold baseline is no basis for a ratio. With 4 reruns, the second SIGKILL run probably lost no needed output, so it does not show the gain of the early rerun, which only `LossDetectorTest` does.
+The stopped worker cost nothing measurable on either side, and still ran 13 tasks, since the backlog was long.
+Nothing here has been measured on many machines, so the thresholds for slow machines are guesses from the run on 496.
