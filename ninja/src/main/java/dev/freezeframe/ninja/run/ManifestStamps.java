@@ -84,10 +84,10 @@ final class ManifestStamps {
     Map<String, Digest> digests = hashInputs(graph);
     for (Map.Entry<String, Digest> input : digests.entrySet()) {
       Path file = graph.getBuildDirectory().resolve(input.getKey());
-      // A generator writes some of its own inputs in the build directory, such as CMakeCache.txt.
-      // A file there that changes during two consecutive generations counts as one of those.
+      // An edit cannot be told from a write of the generator, which therefore runs until its inputs
+      // are stable. The state files of Meson never are.
       boolean isGeneratorOutput =
-          file.startsWith(graph.getBuildDirectory())
+          file.startsWith(graph.getBuildDirectory().resolve("meson-private"))
               && Objects.equals(previous.getInputsMap().get(input.getKey()), UNKNOWN_VERSION);
       if (!isGeneratorOutput
           && !graph.isGenerated(input.getKey())

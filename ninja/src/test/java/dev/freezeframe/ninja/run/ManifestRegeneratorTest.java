@@ -39,10 +39,26 @@ class ManifestRegeneratorTest {
 
   @Test
   void regeneratesOnlyOnceMoreIfTheGeneratorWritesItsOwnInput(@TempDir Path root) throws Exception {
-    Path buildDirectory = createProject(root, "echo entry >> cache");
+    Path buildDirectory = createProject(root, "echo entry > cache");
 
     assertThat(regenerateManifest(buildDirectory)).isTrue();
     assertThat(regenerateManifest(buildDirectory)).isTrue();
+    assertThat(regenerateManifest(buildDirectory)).isFalse();
+  }
+
+  @Test
+  void regeneratesAgainAfterEditsDuringTwoConsecutiveGenerations(@TempDir Path root)
+      throws Exception {
+    Path buildDirectory =
+        createProject(
+            root,
+            "cp cache copy; grep -q second cache || { grep -q first cache && echo second > cache || echo first > cache; }");
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(regenerateManifest(buildDirectory)).isTrue();
+    }
+
+    assertThat(buildDirectory.resolve("copy")).hasContent("second");
     assertThat(regenerateManifest(buildDirectory)).isFalse();
   }
 
