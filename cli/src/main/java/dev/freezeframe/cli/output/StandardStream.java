@@ -3,6 +3,7 @@ package dev.freezeframe.cli.output;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Tells what kind of file a standard stream of this process is. */
 public enum StandardStream {
@@ -15,6 +16,10 @@ public enum StandardStream {
   private static final int FIFO = 0x1000;
 
   private final String devicePath;
+
+  /** Every line of progress asks for it, and the answer takes a system call. */
+  @SuppressWarnings("ImmutableEnumChecker")
+  private volatile @Nullable Boolean showsColors;
 
   StandardStream(String devicePath) {
     this.devicePath = devicePath;
@@ -35,7 +40,12 @@ public enum StandardStream {
   }
 
   public boolean showsColors() {
-    return supportsEscapeSequences() && System.getenv().getOrDefault("NO_COLOR", "").isEmpty();
+    Boolean answer = showsColors;
+    if (answer == null) {
+      answer = supportsEscapeSequences() && System.getenv().getOrDefault("NO_COLOR", "").isEmpty();
+      showsColors = answer;
+    }
+    return answer;
   }
 
   public boolean isPipe() {

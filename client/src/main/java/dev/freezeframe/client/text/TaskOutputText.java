@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Scanner;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,7 +28,7 @@ public final class TaskOutputText {
 
   private static final Pattern MOVE_TO_FIRST_COLUMN = Pattern.compile("\033\\[[01]?G");
   private static final Pattern RESETTING_STYLE = Pattern.compile("\033\\[0*m");
-  private static final Pattern LINE = Pattern.compile("[^\n]*\n|[^\n]+");
+  private static final int BUFFER_CHARACTERS = 8192;
   private static final int MAX_ACTIVE_STYLES = 8;
 
   private TaskOutputText() {}
@@ -37,35 +39,52 @@ public final class TaskOutputText {
    */
   public static List<String> formatLines(String output, String prefix) {
     List<String> lines = new ArrayList<>();
-    scanLines(new Scanner(output), prefix, lines::add);
+    try {
+      scanLines(new StringReader(output), prefix, lines::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return lines;
   }
 
   /** Like {@link #formatLines(String, String)}, but passes on each line as soon as it is read. */
   public static void printLines(InputStream output, Consumer<String> printLine) throws IOException {
-    try (Scanner scanner = new Scanner(new InputStreamReader(output, UTF_8))) {
-      scanLines(scanner, "", printLine);
-      if (scanner.ioException() != null) {
-        throw scanner.ioException();
-      }
+    try (Reader reader = new InputStreamReader(output, UTF_8)) {
+      scanLines(reader, "", printLine);
     }
   }
 
-  private static void scanLines(Scanner output, String prefix, Consumer<String> printLine) {
+  /** {@code BufferedReader} would also end a line at a carriage return. */
+  private static void scanLines(Reader output, String prefix, Consumer<String> printLine)
+      throws IOException {
     Deque<String> activeStyles = new ArrayDeque<>();
-    output
-        .findAll(LINE)
-        .map(match -> match.group())
-        .forEachOrdered(
-            line -> {
-              String text = extractVisibleText(line.replace("\n", ""), activeStyles);
-              if (!text.isEmpty() || line.endsWith("\n")) {
-                printLine.accept((text.contains("\033") ? TerminalText.RESET : "") + prefix + text);
-              }
-            });
+    Consumer<String> printText =
+        text -> printLine.accept((text.contains("\033") ? TerminalText.RESET : "") + prefix + text);
+    StringBuilder line = new StringBuilder();
+    char[] buffer = new char[BUFFER_CHARACTERS];
+    for (int length = output.read(buffer); length >= 0; length = output.read(buffer)) {
+      int start = 0;
+      for (int index = 0; index < length; index++) {
+        if (buffer[index] == '\n') {
+          printText.accept(
+              extractVisibleText(
+                  line.append(buffer, start, index - start).toString(), activeStyles));
+          line.setLength(0);
+          start = index + 1;
+        }
+      }
+      line.append(buffer, start, length - start);
+    }
+    String lastText = extractVisibleText(line.toString(), activeStyles);
+    if (!lastText.isEmpty()) {
+      printText.accept(lastText);
+    }
   }
 
   private static String extractVisibleText(String line, Deque<String> activeStyles) {
+    if (activeStyles.isEmpty() && line.indexOf('\033') < 0 && line.indexOf('\r') < 0) {
+      return line;
+    }
     String text = normalizeSequences(line);
     String visibleText = "";
     for (String segment : text.substring(0, findIncompleteSuffix(text)).split("\r", -1)) {
