@@ -1,0 +1,50 @@
+# Saving an output with fewer copies
+
+At full size the workers spent 17 CPU s per GB of output and wrote 3.9 times its size. A byte was hashed by its producer, again by the
+sender, by the replica, by a consumer's fetch and by the copy into its sandbox, and written at four of those steps.
+
+## What each change gains
+
+`benchmarks/run nightly --scale 0.004 --size-scale 0.25 --time-scale 0.02` (3 GB) after a warm-up run, on four workers and eight cores of
+a shared VM, over loopback, without start-up caches. The other cores had a load average of 30 to 200. Each row adds one change, and the
+builds alternated. "Dirtied" is `write_bytes` of the workers and their tasks over the output, which counts pages whether or not they reach the disk.
+
+| Change | Workers' CPU s per GB | Of that in user space | Dirtied |
+| --- | --- | --- | --- |
+| Before | 11.7, 7.7, 8.1 | 5.3, 5.1, 5.3 | 4.1, 4.0, 4.1 |
+| The sender does not hash again, and stripes are hashed as they arrive | 7.2, 7.0, 7.5 | 4.6, 4.4, 4.8 | 4.1, 4.1, 4.2 |
+
+The system time is noisy: a page that the VM has not used lately costs up to a third of the data threads' time. The full-size run was not repeated.
+
+## Hashing while sending
+
+Rejected for now. A peer can say that it has a blob only once the digest is known, and early consumers wait for that digest too. With one
+read for both, the hash would run at the speed of the link. Hashing first delays a transfer by 0.9 s per GB, against 6 s for the transfer itself
+at 170 MB/s. The receiver's hash and both disks do overlap it.
+
+## Holes
+
+A digest does not describe holes, and carrying a map of them through the coordinators to the client would have changed three protocols. Every writer therefore
+leaves out aligned blocks of zeros. A store still preallocates the whole size and counts it in its quota, and the zeros are still hashed.
+
+## Compression
+
+`benchmarks/overhead objects` with the 28 MB of object files of libgit2 at `-O0 -g`, on a default local cluster. The bytes include Raft's.
+
+| Over the size of the objects | Sent | Stored on the first night | Added by a second in which a tenth differs |
+| --- | --- | --- | --- |
+| Before | 1.07, 1.07, 1.07, 1.07 | 3.19 | 1.70, 1.60 |
+| zstd at level 1 | 0.39, 0.35, 0.36, 0.35 | 3.19 | 1.83, 1.75 |
+
+**The second night gains nothing yet.** Its tasks and replicas mostly land on other workers than the first night's, and these files are
+below the 256 KiB from which a peer is asked. Choosing the peer by the content's digest would bring it to about 1, and only a producer that counts
+an existing copy instead of its own could go below that. Content-defined chunks were not tried, since they need the same placement.
+
+Compressing a batch whenever the sender had just waited for the link was rejected by reasoning: on a fast link every uncompressed batch fills the
+queue, so half of them would be compressed. `CompressionPolicy` compares two measured rates instead. Its choices are tested with a simulated link only.
+
+## Small tasks
+
+A profile of 5,000 trivial tasks had no item above a fifth of the workers' virtual threads: the save took 20%, of which a third was `fsync`, and the
+launch 12%. On a loaded machine a hop in a chain took about 8 ms for two commits, 9 ms for its specification, input and sandbox, and 3 ms for the save.
+Nothing was changed. Halving it needs the specification inside the assignment, and a successor that is assigned in its producer's commit.
