@@ -1,11 +1,13 @@
 package dev.freezeframe.client;
 
 import dev.freezeframe.api.task.Backtrace;
+import dev.freezeframe.api.task.MergedBacktrace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Takes backtraces and runs commands in a task's sandbox. */
 public final class DebugClient {
@@ -24,6 +26,18 @@ public final class DebugClient {
             .withQuery("task", task)
             .withServerWait(BACKTRACE_TIMEOUT),
         Backtrace.class);
+  }
+
+  /** Merges the stacks of the live tasks that match {@code glob}, or of all if it is null. */
+  public MergedBacktrace getMergedBacktrace(
+      String run, @Nullable String glob, Duration timeout, boolean includesBacktraces) {
+    return connection.send(
+        ApiCall.get("/v1/runs/{run}/merged-backtrace", run)
+            .withQuery("glob", glob)
+            .withQuery("timeout_ms", timeout.toMillis())
+            .withQuery("backtraces", includesBacktraces)
+            .withServerWait(timeout),
+        MergedBacktrace.class);
   }
 
   /**

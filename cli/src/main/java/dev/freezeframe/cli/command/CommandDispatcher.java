@@ -103,7 +103,7 @@ public final class CommandDispatcher {
     }
   }
 
-  private static Duration convertDuration(String text) {
+  public static Duration convertDuration(String text) {
     try {
       return Quantities.parseDuration(text);
     } catch (IllegalArgumentException e) {

@@ -1,6 +1,8 @@
 package dev.freezeframe.cli.debugger;
 
+import dev.freezeframe.cli.command.CommandDispatcher;
 import dev.freezeframe.cli.command.CommandException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine;
@@ -32,6 +34,7 @@ record PromptArguments(String text, String usage) {
   Optional<String> parseOptions(Object options) {
     CommandLine parser =
         new CommandLine(options).setExpandAtFiles(false).setCaseInsensitiveEnumValuesAllowed(true);
+    parser.registerConverter(Duration.class, CommandDispatcher::convertDuration);
     parser
         .getCommandSpec()
         .addPositional(

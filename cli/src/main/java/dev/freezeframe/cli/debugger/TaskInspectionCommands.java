@@ -3,10 +3,12 @@ package dev.freezeframe.cli.debugger;
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.storage.LogMatches;
 import dev.freezeframe.cli.command.AttemptOption;
+import dev.freezeframe.cli.command.BacktraceOptions;
 import dev.freezeframe.cli.command.LauncherScript;
 import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.text.InspectionText;
 import dev.freezeframe.client.text.LogMatchText;
+import dev.freezeframe.client.text.StackTreeText;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -35,10 +37,11 @@ final class TaskInspectionCommands {
             "inspect, frame, f",
             "Show its command, files, processes and variables.",
             task -> InspectionText.formatTask(inspector.inspectTask(task))),
-        createQuery(
+        PromptCommand.of(
             "backtrace, bt, where",
-            "Show the stack of each of its threads.",
-            inspector::formatBacktrace),
+            "[TASK] | --all [GLOB] [--timeout D]",
+            "Show the stack of each of its threads, or merge those of all tasks.",
+            this::printBacktrace),
         createQuery("info locals", "Show its published variables.", this::formatVariables),
         PromptCommand.of(
             "print, p",
@@ -69,6 +72,16 @@ final class TaskInspectionCommands {
     TaskInspection task = inspector.inspectTask(debugger.resolveTask(arguments.findOnlyWord()));
     debugger.selectTask(task.task());
     debugger.printLine(InspectionText.formatHeadline(task));
+  }
+
+  private void printBacktrace(PromptArguments arguments) {
+    BacktraceOptions options = new BacktraceOptions();
+    Optional<String> task = arguments.parseOptions(options);
+    debugger.printLines(
+        options.mergesTasks()
+            ? StackTreeText.formatTree(
+                options.mergeStacks(debugger.getClient(), debugger.getRun(), task.orElse(null)))
+            : inspector.formatBacktrace(debugger.resolveTask(task)));
   }
 
   private List<String> formatVariables(String task) {

@@ -2,12 +2,17 @@ package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.task.Backtrace;
+import dev.freezeframe.api.task.MergedBacktrace;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
+import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.ApiExchange;
+import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
@@ -57,6 +62,7 @@ public final class DebugRoutes implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
     router.get("/v1/runs/{run}/backtrace", User.Role.ENGINEER, this::sendBacktrace);
+    router.get("/v1/runs/{run}/merged-backtrace", User.Role.ENGINEER, this::sendMergedBacktrace);
     router.addConfirmedPost("/v1/runs/{run}/exec", User.Role.ENGINEER, this::proxySession);
   }
 
@@ -68,11 +74,42 @@ public final class DebugRoutes implements RouteGroup {
             DebugMethods.BACKTRACE,
             target.attempt(),
             DebugMethods.BACKTRACE_TIMEOUT);
-    exchange.sendJson(
-        new Backtrace(
-            target.task(),
-            target.attempt().getNumber(),
-            stacks.getProcessesList().stream().map(DebugRoutes::toDocument).toList()));
+    exchange.sendJson(createBacktrace(target.task(), target.attempt(), stacks));
+  }
+
+  private void sendMergedBacktrace(ApiExchange exchange) throws IOException, InterruptedException {
+    String run = exchange.getPathParameter("run");
+    String glob =
+        RequestValues.checkLength(
+            "glob", exchange.findQueryParameter("glob").orElse("*"), TaskRoutes.MAX_GLOB_LENGTH);
+    long timeoutMs =
+        exchange
+            .findLongParameter("timeout_ms", 1, MergedBacktrace.MAX_TIMEOUT.toMillis())
+            .orElse(MergedBacktrace.DEFAULT_TIMEOUT.toMillis());
+    RunReport report = RunReports.readReport(coordinator, run);
+    if (RunStates.isRunning(report.run().header())) {
+      throw new ApiException(ErrorCode.INVALID_STATE, "run " + run + " is running; pause it first");
+    }
+    MergedBacktrace result =
+        new StackSurvey(
+                rpcClient,
+                report,
+                Duration.ofMillis(timeoutMs),
+                exchange.getBooleanParameter("backtraces"))
+            .collectStacks(glob, Futures.await(coordinator.getWorkers()));
+    if (Futures.await(coordinator.getRun(run)).header().getEpoch() != result.epoch()) {
+      throw new ApiException(
+          ErrorCode.CONFLICT,
+          "run " + run + " has left epoch " + result.epoch() + " while its stacks were read");
+    }
+    exchange.sendJson(result);
+  }
+
+  static Backtrace createBacktrace(String task, AttemptId attempt, AttemptStacks stacks) {
+    return new Backtrace(
+        task,
+        attempt.getNumber(),
+        stacks.getProcessesList().stream().map(DebugRoutes::toDocument).toList());
   }
 
   private static Backtrace.ProcessBacktrace toDocument(ProcessStacks process) {

@@ -226,6 +226,14 @@ operations:
     query:
       task: {required: true}
     reply: task.Backtrace
+  GET /v1/runs/{run}/merged-backtrace:
+    id: getMergedBacktrace
+    summary: Merges the stacks of a paused run's live tasks, and names those that could not be read.
+    query:
+      glob: {description: Selects the tasks. All by default.}
+      timeout_ms: {type: integer, default: 60000, description: Tasks that are not read by then are named.}
+      backtraces: {type: boolean, default: false, description: Adds the unmerged stacks.}
+    reply: task.MergedBacktrace
   POST /v1/runs/{run}/exec:
     id: executeCommand
     summary: Runs a command in a task's sandbox. The request and the reply stream at the same time.

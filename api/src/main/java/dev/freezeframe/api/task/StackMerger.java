@@ -1,0 +1,113 @@
+package dev.freezeframe.api.task;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Builds a {@link MergedBacktrace}. The result does not depend on the order of the calls. */
+public final class StackMerger {
+  /** The name ends at the argument list, since a C++ name can itself contain " (". */
+  private static final Pattern FUNCTION =
+      Pattern.compile(
+          "#\\d+ +(?:0x\\p{XDigit}+ in )?(.*?)(?: \\((?:[\\w@#]+=|\\.\\.\\.|\\)(?: at | from |$)).*)?");
+
+  private static final String UNKNOWN_FUNCTION = "??";
+
+  private record Threads(SortedSet<String> programs, SortedMap<String, Integer> countsByTask) {}
+
+  private final Map<List<String>, Threads> threadsByStack = new HashMap<>();
+  private final Set<MergedBacktrace.UnreadTask> unread = new HashSet<>();
+  private final List<Backtrace> backtraces = new ArrayList<>();
+  private final boolean keepsBacktraces;
+  private int taskCount;
+
+  public StackMerger(boolean keepsBacktraces) {
+    this.keepsBacktraces = keepsBacktraces;
+  }
+
+  public synchronized void addBacktrace(Backtrace backtrace) {
+    taskCount++;
+    if (keepsBacktraces) {
+      backtraces.add(backtrace);
+    }
+    for (Backtrace.ProcessBacktrace process : backtrace.processes()) {
+      String program = getFileName(process.command().split(" ", 2)[0]);
+      if (process.error() != null) {
+        unread.add(
+            new MergedBacktrace.UnreadTask(backtrace.task(), program + ": " + process.error()));
+      }
+      for (Backtrace.ThreadBacktrace thread : process.threads()) {
+        Threads threads =
+            threadsByStack.computeIfAbsent(
+                listFunctions(thread), _ -> new Threads(new TreeSet<>(), new TreeMap<>()));
+        threads.programs().add(program);
+        threads.countsByTask().merge(backtrace.task(), 1, Integer::sum);
+      }
+    }
+  }
+
+  public synchronized void addUnreadTask(String task, String error) {
+    taskCount++;
+    unread.add(new MergedBacktrace.UnreadTask(task, error));
+  }
+
+  public synchronized MergedBacktrace buildResult(long epoch) {
+    return new MergedBacktrace(
+        epoch,
+        taskCount,
+        threadsByStack.entrySet().stream()
+            .map(
+                entry ->
+                    new MergedBacktrace.MergedStack(
+                        entry.getKey(),
+                        List.copyOf(entry.getValue().programs()),
+                        entry.getValue().countsByTask()))
+            .sorted(
+                Comparator.comparingInt(
+                        (MergedBacktrace.MergedStack stack) -> -stack.threadCounts().size())
+                    .thenComparing(stack -> stack.functions().toString()))
+            .toList(),
+        unread.stream()
+            .sorted(
+                Comparator.comparing(MergedBacktrace.UnreadTask::task)
+                    .thenComparing(MergedBacktrace.UnreadTask::error))
+            .toList(),
+        keepsBacktraces
+            ? backtraces.stream().sorted(Comparator.comparing(Backtrace::task)).toList()
+            : null);
+  }
+
+  private static List<String> listFunctions(Backtrace.ThreadBacktrace thread) {
+    List<String> functions = new ArrayList<>();
+    for (String frame : thread.frames().reversed()) {
+      String function = parseFunction(frame);
+      if (functions.isEmpty() || !functions.getLast().equals(function)) {
+        functions.add(function);
+      }
+    }
+    return functions.isEmpty() ? List.of(UNKNOWN_FUNCTION) : functions;
+  }
+
+  /** Drops the address, arguments and line, which differ between tasks that do the same. */
+  private static String parseFunction(String frame) {
+    Matcher matcher = FUNCTION.matcher(frame);
+    String function = matcher.matches() ? matcher.group(1) : frame;
+    return function.equals(UNKNOWN_FUNCTION) && frame.contains(" from /")
+        ? function + " in " + getFileName(frame)
+        : function;
+  }
+
+  private static String getFileName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+}

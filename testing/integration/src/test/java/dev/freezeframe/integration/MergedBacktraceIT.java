@@ -1,0 +1,64 @@
+package dev.freezeframe.integration;
+
+import static dev.freezeframe.fixture.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.fixture.CommandResult;
+import dev.freezeframe.fixture.TestCluster;
+import dev.freezeframe.fixture.TestRun;
+import dev.freezeframe.fixture.TestWorkflow;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** {@code backtrace --all} on a real cluster. */
+class MergedBacktraceIT {
+  private static final String PROGRAM =
+      """
+      #include <stdio.h>
+      #include <unistd.h>
+      void work_normally(void) { puts("ready"); fflush(stdout); pause(); }
+      void hang_oddly(void) { puts("ready"); fflush(stdout); pause(); }
+      int main(int count, char **arguments) { count > 1 ? hang_oddly() : work_normally(); }
+      """;
+
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
+
+  @Test
+  void separatesTheOddTaskAndNamesThoseThatItCannotRead() throws Exception {
+    TestWorkflow workflow = cluster.createWorkflow();
+    String command = "cc -g -x c -o tool - <<'EOF' && exec ./tool %s\n%sEOF";
+    workflow.addTask("same/a", command.formatted("", PROGRAM));
+    workflow.addTask("same/b", command.formatted("", PROGRAM));
+    workflow.addTask("odd", command.formatted("odd", PROGRAM));
+    TestRun run = workflow.submit();
+    waitUntil(
+        "all tasks are ready",
+        () ->
+            cluster.getCli().run("logs", run.id(), "--grep", "^ready").stdout().lines().count()
+                == 3);
+    assertThat(mergeStacks(run).expectExitCode(2).stderr()).contains("pause it first");
+    run.pause();
+
+    assertThat(mergeStacks(run).expectSuccess().stdout())
+        .containsSubsequence(
+            "[2] work_normally",
+            "2 threads of tool in same/a, same/b",
+            "[1] hang_oddly",
+            "1 thread of tool in odd",
+            "in 3 of 3 live tasks");
+    assertThat(cluster.getCli().runWithInput("bt --all o*\n", "debug", run.id()).stdout())
+        .contains("hang_oddly", "in 1 of 1 live task")
+        .doesNotContain("work_normally");
+
+    cluster.killNode(run.runJson("inspect", "odd").path("worker").asText());
+
+    assertThat(mergeStacks(run).stdout())
+        .containsSubsequence("Not read:", "odd")
+        .doesNotContain("hang_oddly");
+  }
+
+  private CommandResult mergeStacks(TestRun run) {
+    return cluster.getCli().run("backtrace", run.id(), "--all");
+  }
+}
