@@ -65,6 +65,9 @@ public final class AttemptManager {
         .setWorker(cluster.getRegistration(WorkerId.of(assigned.getWorker())).getIncarnation())
         .addAllUncommittedInputs(uncommittedInputs)
         .setAssignedAtRunningTimeMs(RunStates.getRunningTimeMs(run.getHeader(), timeMs));
+    if (!cluster.isRecordBefore(5)) {
+      next.getCurrentBuilder().setAssignedEpoch(run.getHeader().getEpoch());
+    }
     run.setTask(task, next);
   }
 

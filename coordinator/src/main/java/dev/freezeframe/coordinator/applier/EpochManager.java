@@ -166,6 +166,9 @@ public final class EpochManager {
         .setKind(EpochEvent.Kind.RESTART)
         .setTask(restart.getTask())
         .mergeFrom(RestartManager.describePlan(run, plan).build());
+    if (!cluster.isRecordBefore(5)) {
+      event.setChanges(RestartManager.describeChanges(restart));
+    }
     if (run.getHeader().hasPause()) {
       beginPausedEpoch(run, event);
     } else {

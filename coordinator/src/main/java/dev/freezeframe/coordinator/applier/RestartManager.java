@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.CutEvidence;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.RestartChanges;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SourceReplacement;
@@ -94,6 +95,19 @@ public final class RestartManager {
                     .addSupersededAttempts(run.getTask(task).getCurrent().getNumber()));
     plan.listNewlyStaleTasks().forEach(event::addStaleTasks);
     return event;
+  }
+
+  static RestartChanges describeChanges(RestartCommand restart) {
+    SourceReplacement sources = restart.getSources();
+    return RestartChanges.newBuilder()
+        .setOverride(restart.getOverride())
+        .addAllReplacedSources(
+            sources.getSaved().getBundle().getEntriesList().stream()
+                .filter(entry -> !sources.getInputPathsList().contains(entry.getPath()))
+                .map(Supersession::removeContent)
+                .toList())
+        .setAddsInputs(restart.hasAddedInputs())
+        .build();
   }
 
   /**

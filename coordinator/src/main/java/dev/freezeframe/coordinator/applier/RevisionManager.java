@@ -35,10 +35,14 @@ final class RevisionManager {
     EpochEvent restart = getLastRestart(run, revised);
     TaskGraph graph = PlanRevision.mergePlan(run.getGraph(), staged.build(revised.getSettings()));
     SupersessionPlan plan = SupersessionPlan.forRevision(run, graph, cluster);
+    EpochEvent.Builder event = RestartManager.describePlan(run, plan);
+    if (!cluster.isRecordBefore(5)) {
+      event.getChangesBuilder().setReplacesPlan(true);
+    }
     beginEpoch(
         run,
         restart,
-        RestartManager.describePlan(run, plan)
+        event
             .setKind(EpochEvent.Kind.RESTART)
             .setTask(restart.getTask())
             .setUser(revised.getUser())

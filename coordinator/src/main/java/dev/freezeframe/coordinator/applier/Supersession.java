@@ -6,7 +6,9 @@ import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Directory;
 import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Revalidation;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
@@ -21,6 +23,9 @@ import java.util.function.IntPredicate;
 public final class Supersession {
   /** Records before format version 3 dropped the oldest attempt beyond this count. */
   private static final int MAX_EARLIER_ATTEMPTS = 20;
+
+  /** Bounds what each superseded attempt adds to the state. */
+  private static final int MAX_FORMER_OUTPUT_COUNT = 16;
 
   private Supersession() {}
 
@@ -166,6 +171,14 @@ public final class Supersession {
           && (state.getPhase() == TaskState.Phase.SUCCEEDED || TaskStates.isStale(state))) {
         next.setSupersededOutputs(Suspension.normalizeOutputs(attempt.getResult()));
       }
+      List<FileEntry> outputs = attempt.getResult().getSaved().getBundle().getEntriesList();
+      if (!cluster.isRecordBefore(5)
+          && attempt.hasResult()
+          && outputs.size() <= MAX_FORMER_OUTPUT_COUNT) {
+        superseded.setFormerOutputs(
+            Directory.newBuilder()
+                .addAllEntries(outputs.stream().map(Supersession::removeContent).toList()));
+      }
       if (!attempt.hasResult()) {
         superseded.setEndedAtRunningTimeMs(nowMs);
       }
@@ -191,6 +204,10 @@ public final class Supersession {
               .setEpoch(run.getHeader().getEpoch()));
     }
     run.setTask(task, next);
+  }
+
+  static FileEntry removeContent(FileEntry entry) {
+    return entry.toBuilder().clearInlineContent().clearPacked().clearModifiedTimeNs().build();
   }
 
   /** Drops every reference to the attempt's outputs and messages, so nothing can hand them out. */
