@@ -11,6 +11,7 @@ import dev.freezeframe.cli.debugger.DapCommand;
 import dev.freezeframe.cli.debugger.DebugCommand;
 import dev.freezeframe.cli.demo.DemoCommand;
 import dev.freezeframe.cli.inspect.ChannelsCommand;
+import dev.freezeframe.cli.inspect.DiffCommand;
 import dev.freezeframe.cli.inspect.ExplainCommand;
 import dev.freezeframe.cli.inspect.InspectCommand;
 import dev.freezeframe.cli.inspect.MessagesCommand;
@@ -74,6 +75,7 @@ final class Subcommands {
       step
       inspect
       explain
+      diff
       profile
       channels
       messages
@@ -123,6 +125,7 @@ final class Subcommands {
       case "step" -> new StepCommand();
       case "inspect" -> new InspectCommand();
       case "explain" -> new ExplainCommand();
+      case "diff" -> new DiffCommand();
       case "profile" -> new ProfileCommand();
       case "channels" -> new ChannelsCommand();
       case "messages" -> new MessagesCommand();

@@ -5,6 +5,7 @@ import dev.freezeframe.api.inspection.MessagePage;
 import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.profile.MachineProfile;
 import dev.freezeframe.api.profile.RunProfile;
+import dev.freezeframe.api.task.AttemptDiff;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -24,6 +25,22 @@ public final class InspectionClient {
   public TaskInspection inspectTask(String run, String task) {
     return connection.send(
         createCall(run, "inspect").withQuery("task", task), TaskInspection.class);
+  }
+
+  /** A null argument has the default that {@code GET /diff} describes. */
+  public AttemptDiff compareAttempts(
+      String run,
+      String task,
+      @Nullable Integer attempt,
+      @Nullable String baseRun,
+      @Nullable Integer baseAttempt) {
+    return connection.send(
+        createCall(run, "diff")
+            .withQuery("task", task)
+            .withQuery("attempt", attempt)
+            .withQuery("base_run", baseRun)
+            .withQuery("base_attempt", baseAttempt),
+        AttemptDiff.class);
   }
 
   /** Lists the channels from and to {@code task}, or all channels if it is null. */

@@ -4,8 +4,10 @@ import dev.freezeframe.api.inspection.TaskInspection;
 import dev.freezeframe.api.storage.LogMatches;
 import dev.freezeframe.cli.command.AttemptOption;
 import dev.freezeframe.cli.command.BacktraceOptions;
+import dev.freezeframe.cli.command.DiffOptions;
 import dev.freezeframe.cli.command.LauncherScript;
 import dev.freezeframe.client.session.TaskInspector;
+import dev.freezeframe.client.text.DiffText;
 import dev.freezeframe.client.text.InspectionText;
 import dev.freezeframe.client.text.LogMatchText;
 import dev.freezeframe.client.text.StackTreeText;
@@ -50,6 +52,11 @@ final class TaskInspectionCommands {
             this::printVariable),
         PromptCommand.of(
             "logs", "[TASK] [--attempt N]", "Show the end of its log.", this::printLog),
+        PromptCommand.of(
+            "diff",
+            "[TASK] [--attempt N] [--base-run RUN] [--base-attempt N]",
+            "Compare it with its previous attempt, or with another run.",
+            this::printDiff),
         PromptCommand.of("grep", "REGEX", "Search the logs of all tasks.", this::searchLogs),
         PromptCommand.of(
             "shell, exec",
@@ -103,6 +110,14 @@ final class TaskInspectionCommands {
     AttemptOption attempt = new AttemptOption();
     String task = debugger.resolveTask(arguments.parseOptions(attempt));
     debugger.printLines(inspector.readLogTail(task, attempt.getNumber()));
+  }
+
+  private void printDiff(PromptArguments arguments) {
+    DiffOptions options = new DiffOptions();
+    String task = debugger.resolveTask(arguments.parseOptions(options));
+    debugger.printLines(
+        DiffText.formatDiff(
+            options.compareAttempts(debugger.getClient(), debugger.getRun(), task)));
   }
 
   private void searchLogs(PromptArguments arguments) {

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.node;
 
 import dev.freezeframe.artifact.transfer.StorageClient;
+import dev.freezeframe.coordinator.comparison.DiffRoute;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
 import dev.freezeframe.coordinator.http.ApiServer;
@@ -118,6 +119,7 @@ public final class CoordinatorNode implements AutoCloseable {
     routes.add(storage.getRoutes());
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
     routes.add(new DebugRoutes(service, transport.getRpcClient()));
+    routes.add(new DiffRoute(service, storage.getSourceUploads()));
     routes.add(new MachineProfileRoute(service, transport.getRpcClient()));
     routes.add(new ToolchainRoute(service, transport.getRpcClient()));
     routes.add(

@@ -226,6 +226,15 @@ operations:
     query:
       task: {required: true}
     reply: task.Backtrace
+  GET /v1/runs/{run}/diff:
+    id: compareAttempts
+    summary: Compares an attempt with an earlier one, or with one of the same task in another run.
+    query:
+      task: {required: true}
+      attempt: {type: integer, description: By default the last one that has started.}
+      base_run: {description: By default this run.}
+      base_attempt: {type: integer, description: 'By default the one before or, in another run, the last one.'}
+    reply: task.AttemptDiff
   GET /v1/runs/{run}/merged-backtrace:
     id: getMergedBacktrace
     summary: Merges the stacks of a paused run's live tasks, and names those that could not be read.

@@ -1,0 +1,2 @@
+/** Compares two attempts of a task. */
+package dev.freezeframe.coordinator.comparison;
