@@ -39,6 +39,7 @@ import dev.freezeframe.cli.run.ValidateCommand;
 import dev.freezeframe.cli.run.WaitCommand;
 import dev.freezeframe.cli.sandbox.BacktraceCommand;
 import dev.freezeframe.cli.sandbox.ExecCommand;
+import dev.freezeframe.cli.sandbox.ReproduceCommand;
 import dev.freezeframe.cli.token.TokenCommand;
 import dev.freezeframe.cli.training.TrainCommand;
 import dev.freezeframe.cli.ui.UiCommand;
@@ -62,6 +63,7 @@ final class Subcommands {
       logs
       backtrace
       exec
+      reproduce
       artifacts
       download
       cancel
@@ -145,6 +147,7 @@ final class Subcommands {
       case "token" -> new TokenCommand();
       case "backtrace" -> new BacktraceCommand();
       case "exec" -> new ExecCommand();
+      case "reproduce" -> new ReproduceCommand();
       default -> throw new IllegalArgumentException("unknown subcommand " + name);
     };
   }

@@ -7,11 +7,13 @@ import dev.freezeframe.cli.command.BacktraceOptions;
 import dev.freezeframe.cli.command.DiffOptions;
 import dev.freezeframe.cli.command.LauncherScript;
 import dev.freezeframe.client.session.TaskInspector;
+import dev.freezeframe.client.storage.ReproductionClient;
 import dev.freezeframe.client.text.DiffText;
 import dev.freezeframe.client.text.InspectionText;
 import dev.freezeframe.client.text.LogMatchText;
 import dev.freezeframe.client.text.StackTreeText;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -57,6 +59,11 @@ final class TaskInspectionCommands {
             "[TASK] [--attempt N] [--base-run RUN] [--base-attempt N]",
             "Compare it with its previous attempt, or with another run.",
             this::printDiff),
+        PromptCommand.of(
+            "reproduce",
+            "DIRECTORY",
+            "Write its inputs, and a script that runs it here.",
+            this::writeReproduction),
         PromptCommand.of("grep", "REGEX", "Search the logs of all tasks.", this::searchLogs),
         PromptCommand.of(
             "shell, exec",
@@ -118,6 +125,15 @@ final class TaskInspectionCommands {
     debugger.printLines(
         DiffText.formatDiff(
             options.compareAttempts(debugger.getClient(), debugger.getRun(), task)));
+  }
+
+  private void writeReproduction(PromptArguments arguments) throws IOException {
+    Path outputDirectory = Path.of(arguments.requireWords(1, 1).getFirst());
+    debugger.printLines(
+        new ReproductionClient(debugger.getClient().getConnection())
+            .writeReproduction(
+                debugger.getRun(), debugger.resolveTask(Optional.empty()), outputDirectory)
+            .formatLines());
   }
 
   private void searchLogs(PromptArguments arguments) {

@@ -20,6 +20,7 @@ import dev.freezeframe.coordinator.inspection.InspectionRoutes;
 import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
+import dev.freezeframe.coordinator.storage.ReproductionRoute;
 import dev.freezeframe.coordinator.storage.RpcCachePorts;
 import dev.freezeframe.coordinator.storage.StorageService;
 import dev.freezeframe.protocol.MachineId;
@@ -120,6 +121,7 @@ public final class CoordinatorNode implements AutoCloseable {
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
     routes.add(new DebugRoutes(service, transport.getRpcClient()));
     routes.add(new DiffRoute(service, storage.getSourceUploads()));
+    routes.add(new ReproductionRoute(service, new StorageClient(transport.getRpcClient())));
     routes.add(new MachineProfileRoute(service, transport.getRpcClient()));
     routes.add(new ToolchainRoute(service, transport.getRpcClient()));
     routes.add(

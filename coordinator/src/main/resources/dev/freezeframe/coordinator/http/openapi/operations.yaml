@@ -235,6 +235,12 @@ operations:
       base_run: {description: By default this run.}
       base_attempt: {type: integer, description: 'By default the one before or, in another run, the last one.'}
     reply: task.AttemptDiff
+  GET /v1/runs/{run}/reproduction:
+    id: downloadReproduction
+    summary: Streams the command and the input files of a task, and fails if a restart supersedes one of them meanwhile.
+    query:
+      task: {required: true}
+    reply: {application/x-protobuf: {schema: {description: A length-delimited Reproduction and then DownloadFrame messages.}}}
   GET /v1/runs/{run}/merged-backtrace:
     id: getMergedBacktrace
     summary: Merges the stacks of a paused run's live tasks, and names those that could not be read.
