@@ -11,6 +11,8 @@ import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.cli.output.StandardStream;
 import dev.freezeframe.client.ClientPreloader;
+import dev.freezeframe.client.core.CoreDump;
+import dev.freezeframe.client.core.CoreFile;
 import dev.freezeframe.client.submission.WorkflowSubmitter;
 import dev.freezeframe.workflow.Workflow;
 import dev.freezeframe.workflow.WorkflowReader;
@@ -33,8 +35,11 @@ public final class DebugCommand extends CliCommand {
 
   @Parameters(
       paramLabel = "RUN_OR_FILE",
-      description = "A run to attach to, or a workflow file to submit paused.")
+      description = "A run to attach to, a workflow file to submit paused, or a core file.")
   String target = "";
+
+  @Option(names = "--core", description = "Open a file that 'snapshot --output' has saved.")
+  boolean opensCore;
 
   @Option(
       names = "--on-failure",
@@ -45,8 +50,11 @@ public final class DebugCommand extends CliCommand {
   @Override
   protected ExitCode executeCommand(CommandContext context)
       throws IOException, InterruptedException {
-    ClientPreloader.startPreloading();
     Output output = context.output();
+    if (opensCore) {
+      return debugCore(CoreFile.readFile(Path.of(target)), output);
+    }
+    ClientPreloader.startPreloading();
     if (RUN_ID.matcher(target).matches()) {
       try (ClusterAccess cluster = ClusterAccess.connect(context)) {
         cluster.getClient().startConnecting();
@@ -75,6 +83,15 @@ public final class DebugCommand extends CliCommand {
     return StandardStream.INPUT.isTerminal() && StandardStream.OUTPUT.isTerminal()
         ? new TerminalConsole()
         : new ScriptConsole(System.in, output.getStandardOutput());
+  }
+
+  private static ExitCode debugCore(CoreDump dump, Output output)
+      throws IOException, InterruptedException {
+    try (DebuggerConsole console = openConsole(output)) {
+      ExitCode firstFailure = new CoreInterpreter(dump, console).interpretCommands();
+      output.printResult(dump.details().status(), List::of);
+      return console instanceof ScriptConsole ? firstFailure : ExitCode.SUCCESS;
+    }
   }
 
   private static ExitCode debugRun(

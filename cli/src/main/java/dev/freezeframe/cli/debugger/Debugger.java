@@ -59,12 +59,22 @@ final class Debugger implements AutoCloseable {
 
   /** Returns {@code namedTask} if it is present, and otherwise the selected task. */
   String resolveTask(Optional<String> namedTask) {
-    return namedTask
-        .or(() -> selectedTask)
-        .orElseThrow(
-            () ->
-                CommandException.forInvalidInput(
-                    "no task is selected; use 'info tasks' and then 'task TASK'"));
+    return requireTask(namedTask.or(() -> selectedTask));
+  }
+
+  /** Returns the tasks that are held at a breakpoint, and then the failed ones. */
+  static List<String> listStoppedTasks(RunStatus status) {
+    return Stream.concat(
+            status.breakpointHits().stream().map(RunStatus.Hit::task),
+            status.failures().stream().map(RunStatus.Failure::task))
+        .toList();
+  }
+
+  static String requireTask(Optional<String> task) {
+    return task.orElseThrow(
+        () ->
+            CommandException.forInvalidInput(
+                "no task is selected; use 'info tasks' and then 'task TASK'"));
   }
 
   void printLines(List<String> lines) {
@@ -89,11 +99,7 @@ final class Debugger implements AutoCloseable {
     @Override
     public void onStopped(RunStatus status) {
       printLines(StatusText.formatStatus(status));
-      List<String> stoppedTasks =
-          Stream.concat(
-                  status.breakpointHits().stream().map(RunStatus.Hit::task),
-                  status.failures().stream().map(RunStatus.Failure::task))
-              .toList();
+      List<String> stoppedTasks = listStoppedTasks(status);
       // A step or restart of the selected task keeps it selected, whatever else is held.
       boolean keepsSelection =
           selectedTask

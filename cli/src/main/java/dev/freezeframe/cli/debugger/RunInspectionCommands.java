@@ -5,6 +5,7 @@ import dev.freezeframe.cli.command.TaskQueryOptions;
 import dev.freezeframe.cli.output.Tables;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.InspectionClient;
+import dev.freezeframe.client.core.CoreSaver;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.client.storage.DownloadResult;
 import dev.freezeframe.client.text.CommandText;
@@ -66,6 +67,11 @@ final class RunInspectionCommands {
             "List the saved outputs.",
             _ -> Tables.formatArtifacts(client.listArtifacts(run))),
         PromptCommand.of(
+            "generate-core-file, gcore",
+            "FILE",
+            "Save the cut for 'debug --core'.",
+            this::saveCore),
+        PromptCommand.of(
             "download", "DIRECTORY [PATH...]", "Download outputs.", this::downloadOutputs));
   }
 
@@ -89,6 +95,11 @@ final class RunInspectionCommands {
     long afterSequence = words.size() == 3 ? arguments.parseNumber(words.get(2)) : 0;
     return Tables.formatMessages(
         inspection.listMessages(run, words.get(0), words.get(1), afterSequence, PAGE_SIZE, null));
+  }
+
+  private void saveCore(PromptArguments arguments) throws IOException, InterruptedException {
+    Path file = Path.of(arguments.requireWords(1, 1).getFirst());
+    debugger.printLines(new CoreSaver(client, run).saveCore(file).formatLines());
   }
 
   private void downloadOutputs(PromptArguments arguments) throws IOException {

@@ -46,7 +46,10 @@ final class TaskInspectionCommands {
             "[TASK] | --all [GLOB] [--timeout D]",
             "Show the stack of each of its threads, or merge those of all tasks.",
             this::printBacktrace),
-        createQuery("info locals", "Show its published variables.", this::formatVariables),
+        createQuery(
+            "info locals",
+            "Show its published variables.",
+            task -> TaskInspector.formatVariables(inspector.inspectTask(task))),
         PromptCommand.of(
             "print, p",
             "NAME[.FIELD...] | $NAME",
@@ -96,13 +99,6 @@ final class TaskInspectionCommands {
             ? StackTreeText.formatTree(
                 options.mergeStacks(debugger.getClient(), debugger.getRun(), task.orElse(null)))
             : inspector.formatBacktrace(debugger.resolveTask(task)));
-  }
-
-  private List<String> formatVariables(String task) {
-    TaskInspection inspection = inspector.inspectTask(task);
-    return TaskInspector.requireVariables(inspection).isEmpty()
-        ? List.of("No published variables.")
-        : InspectionText.formatVariables(inspection);
   }
 
   private void printVariable(PromptArguments arguments) {

@@ -14,6 +14,7 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.InspectionClient;
 import dev.freezeframe.client.storage.LogClient;
 import dev.freezeframe.client.text.BacktraceText;
+import dev.freezeframe.client.text.InspectionText;
 import dev.freezeframe.client.text.TaskOutputText;
 import dev.freezeframe.client.text.Units;
 import java.io.ByteArrayOutputStream;
@@ -51,7 +52,10 @@ public final class TaskInspector {
    * variables.
    */
   public String evaluateVariable(String task, String expression) {
-    TaskInspection inspection = inspectTask(task);
+    return evaluateVariable(inspectTask(task), expression);
+  }
+
+  public static String evaluateVariable(TaskInspection inspection, String expression) {
     Optional<String> value =
         expression.startsWith("$")
             ? Optional.ofNullable(inspection.env().get(expression.substring(1))).map(Json::toText)
@@ -60,7 +64,13 @@ public final class TaskInspector {
         () ->
             new ClientException(
                 ClientException.Kind.REFUSED,
-                "task " + task + " has no variable \"" + expression + "\""));
+                "task " + inspection.task() + " has no variable \"" + expression + "\""));
+  }
+
+  public static List<String> formatVariables(TaskInspection inspection) {
+    return requireVariables(inspection).isEmpty()
+        ? List.of("No published variables.")
+        : InspectionText.formatVariables(inspection);
   }
 
   /** Refuses an inspection whose variables are unknown, which is not the same as having none. */
@@ -81,7 +91,10 @@ public final class TaskInspector {
   }
 
   public List<String> readLogTail(String task, OptionalInt attempt) {
-    LogPage page = new LogClient(connection).readPage(run, task, attempt, -LOG_TAIL_BYTES);
+    return formatLogTail(new LogClient(connection).readPage(run, task, attempt, -LOG_TAIL_BYTES));
+  }
+
+  public static List<String> formatLogTail(LogPage page) {
     String omission =
         page.offset() == 0
             ? ""
