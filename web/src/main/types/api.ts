@@ -84,6 +84,7 @@ declare global {
     worker: string | null;
     elapsed_ms: number;
     waiting_detail?: string;
+    stopped_attempt?: number;
   }
   interface TaskList {
     total: number;
@@ -118,7 +119,7 @@ declare global {
     tasks: string[];
     workers: string[];
     markers: { time_ms: number; kind: string }[];
-    attempts: Record<TimeColumn | "task" | "attempt" | "worker" | "lane", number[]> & {
+    attempts: Record<TimeColumn | "task" | "attempt" | "worker" | "lane" | "queue_ms", number[]> & {
       outcome: string[];
       critical: boolean[];
     };
@@ -128,7 +129,13 @@ declare global {
     duration_ms: number;
     complete: boolean;
     totals: PhaseDurations & { attempt_count: number; reused_count: number };
-    critical_path: (Attempt & PhaseDurations & { outcome: string; earlier_attempts_ms: number })[];
+    critical_path: (Attempt &
+      PhaseDurations & {
+        outcome: string;
+        worker: string | null;
+        end_ms: number;
+        earlier_attempts_ms: number;
+      })[];
     timeline: Timeline;
   }
   type MachinePhase = { name: string } & Record<
@@ -177,6 +184,18 @@ declare global {
       error: string | null;
       threads: { id: number; name: string; frames: string[] }[];
     }[];
+  }
+  interface MergedBacktrace {
+    epoch: number;
+    task_count: number;
+    stacks: { functions: string[]; programs: string[]; thread_counts: Record<string, number> }[];
+    unread: { task: string; error: string }[];
+  }
+  interface AttemptDiff {
+    base: { attempt: number };
+    other: { attempt: number };
+    differences: { section: string; name: string; base: string | null; other: string | null }[];
+    unknown_sections: string[];
   }
   interface LogPage {
     attempt: number;

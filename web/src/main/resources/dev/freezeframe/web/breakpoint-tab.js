@@ -93,12 +93,17 @@ function createBreakpointForm(session) {
   }
 
   location.onchange = () => (label.hidden = location.value !== "safepoint");
-  session.addListener(() =>
+  // With the glob as its subject, a pending breakpoint does not disable the button for the next one.
+  const renderButton = () =>
     updateChildren(
       submitContainer,
-      createCommandButton(session, "Set breakpoint", { execute: setBreakpoint }),
-    ),
-  );
+      createCommandButton(session, "Set breakpoint", {
+        subject: `on ${glob.value}`,
+        execute: setBreakpoint,
+      }),
+    );
+  glob.oninput = renderButton;
+  session.addListener(renderButton);
   return createElement(
     "form",
     { class: "row" },

@@ -72,6 +72,11 @@ export function createStateLabel(state, text = formatWords(state)) {
   return createElement("span", { class: "state", "data-state": state }, text);
 }
 
+/** @param {TaskInfo} task */
+export function createTaskStateLabel({ state, stopped_attempt }) {
+  return createStateLabel(state, stopped_attempt === undefined ? state : "stopped");
+}
+
 /** @param {unknown} error */
 export function createErrorText(error) {
   return createElement("p", { class: "error" }, escapeControls(describeError(error)));

@@ -1,5 +1,5 @@
 // Shows the list of runs, and the run that the URL selects.
-import { formatUrl, requestJson } from "./api.js";
+import { ApiError, formatUrl, requestJson } from "./api.js";
 import { createNote, updateChildren } from "./dom.js";
 import { createCode, createErrorText } from "./format.js";
 import { pollUntilAborted } from "./polling.js";
@@ -53,9 +53,12 @@ function followRun(run, signal) {
   let session;
   pollUntilAborted(
     async () => (session ? session.refreshStatus() : (session = await openSession(run, signal))),
-    (message) =>
+    (message, error) =>
       session
-        ? session.setConnectionError(message)
+        ? session.setConnectionError(
+            message,
+            error instanceof ApiError && error.code === "not_found",
+          )
         : updateChildren(runContainer, createErrorText(`Cannot load ${run}: ${message}`)),
     STATUS_INTERVAL_MS,
     signal,

@@ -1,6 +1,6 @@
 /** @import { RunSession } from "./run-session.js" */
 import { createSection } from "./dom.js";
-import { createStateLabel } from "./format.js";
+import { createTaskStateLabel } from "./format.js";
 import { createTaskLink } from "./route.js";
 import { RemoteTable } from "./table.js";
 
@@ -50,7 +50,7 @@ export class NeighborPanel {
           const { tasks, total } = (await repliesByOffset[range.offset])[kind];
           const rows = tasks.map((neighbor) => [
             createTaskLink(session.run, neighbor.task),
-            createStateLabel(neighbor.state),
+            createTaskStateLabel(neighbor),
           ]);
           return { rows, total };
         });

@@ -7,13 +7,13 @@ const REPLY_TIMEOUT_MS = 2000;
 /**
  * Calls `poll` repeatedly, one call at a time, until `signal` is aborted.
  * @param {() => Promise<unknown>} poll
- * @param {(message: string) => void} onError
+ * @param {(message: string, error: unknown) => void} onError
  * @param {number} intervalMs
  * @param {AbortSignal} signal
  */
 export async function pollUntilAborted(poll, onError, intervalMs, signal) {
   /** @param {unknown} error */
-  const reportError = (error) => signal.aborted || onError(describeError(error));
+  const reportError = (error) => signal.aborted || onError(describeError(error), error);
   while (!signal.aborted) {
     const timer = setTimeout(() => reportError(new ConnectionError()), REPLY_TIMEOUT_MS);
     await poll().catch(reportError);

@@ -151,7 +151,7 @@ export class RestartDialog {
 }
 
 /** @param {Required<CommandReply>} preview */
-function createPreview({ state, restart: { superseded, stale, message_ranges } }) {
+function createPreview({ state, task_counts, restart: { superseded, stale, message_ranges } }) {
   const staleTasks = new Set(stale);
   const reruns = superseded.filter(({ task }) => !staleTasks.has(task));
   return [
@@ -176,6 +176,12 @@ function createPreview({ state, restart: { superseded, stale, message_ranges } }
           createBox("", createCode(range.sender), " → ", createCode(range.receiver)),
           `${formatCount(range.first_sequence)} to ${formatCount(range.last_sequence)} ${range.action}`,
         ]),
+      ),
+    state === "failed" &&
+      createNote(
+        task_counts.pending > 0
+          ? `The failed run starts again, with ${formatQuantity(task_counts.pending, "task")} that had been stopped or had not started.`
+          : "The failed run starts again.",
       ),
     state === "running" &&
       createNote("The run is executing, so more tasks may be affected by the time you confirm."),

@@ -1,4 +1,5 @@
-import { createBox, createElement } from "./dom.js";
+import { createBox, createElement, createSection, updateChildren } from "./dom.js";
+import { createCodeBlock } from "./format.js";
 
 /** The fields that say what a restart changes. */
 export class RestartForm {
@@ -14,9 +15,11 @@ export class RestartForm {
     spellcheck: "false",
     placeholder: "A source, or another task's output",
   });
+  #conflict = createBox("stack");
   element = createBox(
     "stack",
     createElement("label", {}, "Command", this.#command),
+    this.#conflict,
     createElement("label", {}, "Environment variables to set, one per line", this.#environment),
     createElement("label", {}, "Inputs to add, one per line", this.#inputs),
     createElement(
@@ -35,11 +38,21 @@ export class RestartForm {
 
   /** Shows the task's command, unless the user has edited it. @param {string} command */
   setCurrentCommand(command) {
+    // A textarea normalizes line endings.
+    const normalized = command.replace(/\r\n?/g, "\n");
     if (!this.#isCommandEdited) {
       this.#command.value = command;
+    } else if (normalized !== this.#currentCommand) {
+      updateChildren(
+        this.#conflict,
+        createSection(
+          "The command has changed meanwhile",
+          createCodeBlock(command),
+          createBox("error", "Restarting replaces this command with yours."),
+        ),
+      );
     }
-    // A textarea normalizes line endings.
-    this.#currentCommand = command.replace(/\r\n?/g, "\n");
+    this.#currentCommand = normalized;
   }
 
   /** Returns the fields of the restart request. */

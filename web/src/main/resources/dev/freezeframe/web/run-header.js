@@ -41,15 +41,19 @@ export function createRunHeader(session) {
   }
 
   session.addListener(() => {
-    const { status, connectionError, statusTimeMs } = session;
-    const state = connectionError === "" ? status.state : "unknown";
+    const { status, connectionError, isDeleted, statusTimeMs } = session;
+    const state = connectionError === "" ? status.state : isDeleted ? "deleted" : "unknown";
     const mayPause = ["running", "stepping"].includes(status.state);
     const mayResume = ["frozen", "partially_frozen", "stepping"].includes(status.state);
     document.title = `${status.run} ${formatWords(state)} · Freezeframe`;
     reason.hidden = !mayPause || !session.mayControl;
     updateChildren(
       title,
-      createElement("h1", {}, escapeControls(status.name || status.run)),
+      createElement(
+        "h1",
+        { title: escapeControls(status.name) },
+        escapeControls(status.name || status.run),
+      ),
       createStateLabel(state),
       createNote(summarizeRun(status)),
     );
@@ -71,7 +75,7 @@ export function createRunHeader(session) {
       connectionError &&
         createCard(
           "failed",
-          "This view is out of date",
+          isDeleted ? "This run has been deleted" : "This view is out of date",
           createNote(`The run was ${formatWords(status.state)} on ${formatTime(statusTimeMs)}.`),
           createNote(escapeControls(connectionError)),
         ),

@@ -21,6 +21,8 @@ const LOCKS_BY_RESOURCE = {
   inspect: "inspect",
   logs: "logs",
   backtrace: "backtrace",
+  "merged-backtrace": "backtrace",
+  diff: "backtrace",
   channels: "channels",
   messages: "channels",
 };
@@ -31,6 +33,8 @@ const ADVANCING_STATES = ["running", "stepping", "partially_frozen"];
 export class RunSession {
   /** Why the status may be out of date, or the empty string. */
   connectionError = "";
+  /** Whether the cause of `connectionError` is that the run no longer exists. */
+  isDeleted = false;
   statusTimeMs = Date.now();
   /** @type {Set<(change: Change) => void>} */
   #listeners = new Set();
@@ -101,9 +105,10 @@ export class RunSession {
     }
   }
 
-  /** @param {string} message */
-  setConnectionError(message) {
+  /** @param {string} message @param {boolean} isDeleted */
+  setConnectionError(message, isDeleted) {
     runAfterClick(() => {
+      this.isDeleted = isDeleted;
       this.connectionError = message;
       this.#notifyListeners("none");
     });

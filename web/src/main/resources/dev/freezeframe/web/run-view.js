@@ -6,6 +6,7 @@ import { createBox, createButton, createElement, updateChildren } from "./dom.js
 import { createHistoryTab } from "./history-tab.js";
 import { getRoute } from "./route.js";
 import { createRunHeader } from "./run-header.js";
+import { createStackTab } from "./stack-tab.js";
 import { createStatusCards } from "./status-cards.js";
 import { TaskMap } from "./task-map.js";
 import { TaskPanel } from "./task-panel.js";
@@ -23,6 +24,7 @@ export function showRun(container, session) {
   const tabs = createTabs({
     Tasks: createTaskTab(session),
     Timeline: createTimelineTab(session, chart),
+    Stacks: createStackTab(session),
     Channels: createChannelTab(session),
     Breakpoints: createBreakpointTab(session),
     History: createHistoryTab(session),

@@ -109,7 +109,10 @@ function createPage(headers, { rows, total }, offset, showPage) {
           `${formatCount(offset + 1)} to ${formatCount(offset + rows.length)} of ${formatCount(total)}`,
         ),
         ...Object.entries(targetOffsets).map(([label, target]) =>
-          createButton(label, () => showPage(target), { disabled: target === offset }),
+          // A button with the attribute "disabled" would lose the focus.
+          createButton(label, () => target !== offset && showPage(target), {
+            "aria-disabled": String(target === offset),
+          }),
         ),
       ),
   ];

@@ -1,11 +1,13 @@
 /** @import { RunSession } from "./run-session.js" */
+import { ApiError } from "./api.js";
 import { createCommandButton } from "./commands.js";
 import { createBox, createElement, createNote, createSection, updateChildren } from "./dom.js";
+import { createDiffSection } from "./diff-section.js";
 import { describePosition } from "./epoch-text.js";
 import {
   createCode,
   createCodeBlock,
-  createStateLabel,
+  createTaskStateLabel,
   escapeControls,
   formatDuration,
   formatQuantity,
@@ -23,11 +25,14 @@ export class TaskPanel {
   #task = "";
   /** @type {string | undefined} undefined until the summary has loaded */
   #state;
+  #attempt = 0;
   #commands = createBox("stack");
+  #details = createBox("stack");
   #session;
   #log;
   #summary;
-  #backtrace = createBox("stack");
+  /** The last backtrace or comparison. */
+  #queryResult = createBox("stack");
   #inspection;
   #neighbors;
 
@@ -40,9 +45,16 @@ export class TaskPanel {
     });
     this.#inspection = session.createPanel((signal) => this.#loadInspection(signal));
     this.#neighbors = new NeighborPanel(session);
+    this.#details.append(
+      this.#commands,
+      this.#queryResult,
+      this.#log.element,
+      this.#inspection.element,
+      this.#neighbors.element,
+    );
     session.addListener((change) => {
       if (change === "transition") {
-        this.#backtrace.replaceChildren();
+        this.#queryResult.replaceChildren();
       }
       this.#renderCommands();
     });
@@ -64,14 +76,11 @@ export class TaskPanel {
         "×",
       ),
       this.#summary.element,
-      this.#commands,
-      this.#backtrace,
-      this.#log.element,
-      this.#inspection.element,
-      this.#neighbors.element,
+      this.#details,
     );
+    this.#details.hidden = false;
     this.element.scrollTop = 0;
-    this.#backtrace.replaceChildren();
+    this.#queryResult.replaceChildren();
     this.#renderCommands();
     for (const panel of [this.#summary, this.#inspection]) {
       panel.element.replaceChildren(createNote("Loading…"));
@@ -88,16 +97,22 @@ export class TaskPanel {
     const [neighbors, { decision, reason }] = await Promise.all([
       session.getResource("neighbors", { task, limit: 0 }, signal),
       session.getResource("explain", { task }, signal),
-    ]);
-    const { state, attempt, worker, elapsed_ms, waiting_detail } = neighbors.task;
+    ]).catch((error) => {
+      // The other parts would repeat this error.
+      this.#details.hidden ||= error instanceof ApiError && error.code === "not_found";
+      throw error;
+    });
+    this.#details.hidden = false;
+    const { state, attempt, stopped_attempt, worker, elapsed_ms, waiting_detail } = neighbors.task;
     const facts = [
-      `Attempt ${attempt}`,
+      `Attempt ${stopped_attempt ?? attempt}`,
       worker,
       worker && formatDuration(elapsed_ms),
       waiting_detail && `waiting on ${waiting_detail}`,
     ];
     const executes = decision === "executed" && !["succeeded", "failed"].includes(state);
     this.#state = state;
+    this.#attempt = attempt;
     this.#renderCommands();
     return [
       createElement(
@@ -106,13 +121,17 @@ export class TaskPanel {
         createBox(
           "row",
           createElement("h2", { class: "task-name" }, escapeControls(task)),
-          createStateLabel(state),
+          createTaskStateLabel(neighbors.task),
         ),
         createNote(escapeControls(facts.filter(Boolean).join(" · "))),
         createElement(
           "p",
           { class: "muted sentence" },
-          escapeControls(`${executes ? "executes" : formatWords(decision)}: ${reason}`),
+          escapeControls(
+            stopped_attempt === undefined
+              ? `${executes ? "executes" : formatWords(decision)}: ${reason}`
+              : reason,
+          ),
         ),
       ),
     ];
@@ -140,8 +159,21 @@ export class TaskPanel {
             execute: () => this.#showBacktrace(task),
             enabled: state === "frozen",
           }),
+          createCommandButton(session, "Compare attempts", {
+            subject: task,
+            execute: () => this.#showDiff(task),
+            enabled: this.#attempt > (state === "pending" ? 2 : 1),
+          }),
         ),
     );
+  }
+
+  /** @param {string} task */
+  async #showDiff(task) {
+    const diff = await this.#session.getResource("diff", { task });
+    if (task === this.#task) {
+      this.#queryResult.replaceChildren(createDiffSection(diff));
+    }
   }
 
   /** @param {string} task */
@@ -163,7 +195,7 @@ export class TaskPanel {
         ...frames.map((frame) => `    ${frame}`),
       ]),
     ]);
-    this.#backtrace.replaceChildren(
+    this.#queryResult.replaceChildren(
       createSection(
         "Backtrace",
         lines.length > 0

@@ -1,7 +1,7 @@
 // The table of tasks. The server filters, sorts and pages it.
 /** @import { RunSession } from "./run-session.js" */
 import { createBox, createElement, createNote, createSelect } from "./dom.js";
-import { createStateLabel, escapeControls, formatDuration, formatWords } from "./format.js";
+import { createTaskStateLabel, escapeControls, formatDuration, formatWords } from "./format.js";
 import { createTaskLink } from "./route.js";
 import { persistControl } from "./settings.js";
 import { RemoteTable } from "./table.js";
@@ -63,11 +63,12 @@ export function createTaskTab(session) {
 }
 
 /** @param {string} run @param {TaskInfo} info */
-function createCells(run, { task, state, attempt, worker, elapsed_ms, waiting_detail }) {
+function createCells(run, info) {
+  const { task, attempt, stopped_attempt, worker, elapsed_ms, waiting_detail } = info;
   return [
     createTaskLink(run, task),
-    createStateLabel(state),
-    String(attempt),
+    createTaskStateLabel(info),
+    String(stopped_attempt ?? attempt),
     worker,
     worker && formatDuration(elapsed_ms),
     waiting_detail && createNote(escapeControls(waiting_detail)),

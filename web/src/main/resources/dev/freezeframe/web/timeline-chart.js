@@ -141,8 +141,7 @@ function describeAttempt({ tasks, workers, attempts }, index) {
   /** @param {TimeColumn} from @param {TimeColumn} to */
   const getDurationMs = (from, to) => attempts[to][index] - attempts[from][index];
   const durationsMs = {
-    queue:
-      getDurationMs("ready_ms", "start_ms") + getDurationMs("input_end_ms", "execution_start_ms"),
+    queue: attempts.queue_ms[index],
     input: getDurationMs("start_ms", "input_end_ms"),
     execution: getDurationMs("execution_start_ms", "execution_end_ms"),
     save: getDurationMs("execution_end_ms", "end_ms"),

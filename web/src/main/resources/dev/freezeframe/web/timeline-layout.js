@@ -11,7 +11,9 @@ const MAX_ROWS_HEIGHT_PX = 320;
 /** Maps between pixels and a timeline's times and rows. A row is one lane of one worker. */
 export class TimelineLayout {
   /** @param {Profile} profile @param {number} widthPx @param {Viewport} [zoom] */
-  constructor({ timeline, duration_ms }, widthPx, zoom) {
+  constructor({ timeline, duration_ms, critical_path }, widthPx, zoom) {
+    /** Whether each attempt is drawn in the row of the critical path. */
+    this.isOnPath = findPathAttempts(timeline, critical_path);
     this.timeline = timeline;
     this.widthPx = widthPx;
     /** The first row of each worker, and then the number of rows. */
@@ -48,7 +50,7 @@ export class TimelineLayout {
 
   /** Returns the attempt that is drawn at a point, or -1. @param {number} x @param {number} y */
   findAttemptIndex(x, y) {
-    const { critical, ready_ms, start_ms, end_ms } = this.timeline.attempts;
+    const { ready_ms, start_ms, end_ms } = this.timeline.attempts;
     const [minTimeMs, maxTimeMs] = [this.#getTimeMs(x - 1), this.#getTimeMs(x + 1)];
     if (x < LABEL_WIDTH_PX || y < AXIS_HEIGHT_PX || y > this.rowsBottomPx) {
       return -1;
@@ -58,7 +60,7 @@ export class TimelineLayout {
       return (
         endMs >= minTimeMs &&
         (y < ROWS_TOP_PX
-          ? critical[index] && ready_ms[index] <= maxTimeMs
+          ? this.isOnPath[index] && ready_ms[index] <= maxTimeMs
           : start_ms[index] <= maxTimeMs && y >= top && y < top + Math.max(1, this.rowHeightPx))
       );
     });
@@ -84,6 +86,29 @@ export class TimelineLayout {
     const { startMs, endMs } = this.viewport;
     return clampValue(startMs + (x - LABEL_WIDTH_PX) / this.pixelsPerMs, startMs, endMs);
   }
+}
+
+/**
+ * Adds to the critical attempts the earlier ones, such as a hung one, for which they have waited.
+ * @param {Timeline} timeline
+ * @param {Profile["critical_path"]} path
+ */
+function findPathAttempts({ tasks, attempts }, path) {
+  const waitsByTask = new Map(
+    path.map((step, index) => {
+      const startMs = path[index - 1]?.end_ms ?? 0;
+      return [step.task, { startMs, endMs: startMs + step.earlier_attempts_ms }];
+    }),
+  );
+  return attempts.critical.map((isCritical, index) => {
+    const wait = waitsByTask.get(tasks[attempts.task[index]]);
+    return (
+      isCritical ||
+      (wait !== undefined &&
+        attempts.start_ms[index] >= wait.startMs &&
+        attempts.end_ms[index] <= wait.endMs)
+    );
+  });
 }
 
 /** @param {Timeline} timeline */

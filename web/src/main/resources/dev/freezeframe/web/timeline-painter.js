@@ -104,9 +104,9 @@ class TimelinePainter {
         }
       });
     }
-    critical.forEach(
-      (isCritical, index) =>
-        isCritical && this.#paintBar(index, ready_ms[index], AXIS_HEIGHT_PX, PATH_HEIGHT_PX),
+    this.layout.isOnPath.forEach(
+      (isOnPath, index) =>
+        isOnPath && this.#paintBar(index, ready_ms[index], AXIS_HEIGHT_PX, PATH_HEIGHT_PX),
     );
   }
 

@@ -77,7 +77,7 @@ function createPathTable({ run, critical_path }) {
   return createTable(
     [
       "Task",
-      "Outcome",
+      "Outcome, worker",
       "Queue",
       "Input",
       "Execution",
@@ -87,7 +87,7 @@ function createPathTable({ run, critical_path }) {
     critical_path,
     (step) => [
       createTaskLink(run, step.task),
-      createStateLabel(formatOutcome(step.outcome)),
+      createBox("", createStateLabel(formatOutcome(step.outcome)), createNote(step.worker)),
       ...formatPhases(step),
       ...(hasRetries ? [formatDuration(step.earlier_attempts_ms)] : []),
     ],

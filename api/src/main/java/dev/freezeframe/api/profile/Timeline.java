@@ -20,6 +20,7 @@ public record Timeline(
    * @param task indexes {@link Timeline#tasks}
    * @param worker indexes {@link Timeline#workers}
    * @param lane the attempts in one lane of a worker do not overlap between start and end
+   * @param queueMs all waiting for a slot or the coordinator, also for the commit after the end
    */
   public record AttemptColumns(
       List<Integer> task,
@@ -33,5 +34,6 @@ public record Timeline(
       List<Long> inputEndMs,
       List<Long> executionStartMs,
       List<Long> executionEndMs,
-      List<Long> endMs) {}
+      List<Long> endMs,
+      List<Long> queueMs) {}
 }

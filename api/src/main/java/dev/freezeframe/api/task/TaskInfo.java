@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param elapsedMs paused time excluded
  * @param waitingDetail {@code waitingOn} as a phrase that names the tasks, worker or requirements
+ * @param stoppedAttempt for a pending task, the attempt that the end of its run has stopped
  */
 public record TaskInfo(
     String task,
@@ -16,4 +17,5 @@ public record TaskInfo(
     @Nullable String worker,
     long elapsedMs,
     @Nullable WaitReason waitingOn,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String waitingDetail) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String waitingDetail,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer stoppedAttempt) {}

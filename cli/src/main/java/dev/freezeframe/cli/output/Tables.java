@@ -73,8 +73,8 @@ public final class Tables {
     for (TaskInfo task : tasks.tasks()) {
       table.addRow(
           task.task(),
-          task.attempt(),
-          task.state(),
+          task.stoppedAttempt() == null ? task.attempt() : task.stoppedAttempt(),
+          task.stoppedAttempt() == null ? task.state() : "stopped",
           task.worker(),
           task.worker() == null ? null : Units.formatMs(task.elapsedMs()),
           task.waitingDetail() == null ? task.waitingOn() : task.waitingDetail());

@@ -121,7 +121,8 @@ public final class RunProfiler {
             mapExecutions(Span::getInputEndMs),
             mapExecutions(Span::getExecutionStartMs),
             mapExecutions(Span::getExecutionEndMs),
-            mapExecutions(Span::getSaveEndMs)));
+            mapExecutions(Span::getSaveEndMs),
+            mapExecutions(span -> span.getQueueMs(spans.computeReadyMs(span)))));
   }
 
   private Timeline.Marker describeEvent(EpochEvent event) {

@@ -12,6 +12,8 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +55,10 @@ final class Holders {
       try {
         return call.callHolder(holder);
       } catch (IOException e) {
-        failures.add(holder.getWorker() + ": " + e.getMessage());
+        failures.add(
+            e instanceof RpcException error && error.getCode() == RpcErrorCode.UNAVAILABLE
+                ? holder.getWorker() + " is unreachable"
+                : holder.getWorker() + ": " + e.getMessage());
       }
     }
     throw new ApiException(

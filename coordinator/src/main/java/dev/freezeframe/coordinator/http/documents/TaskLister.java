@@ -11,8 +11,10 @@ import dev.freezeframe.coordinator.inspection.TaskStatuses;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.TaskGlob;
+import dev.freezeframe.protocol.TaskState;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -116,7 +118,16 @@ public final class TaskLister {
         attempt.hasWorker() ? attempt.getWorker().getWorker() : null,
         getElapsedMs(task),
         wait.map(WaitExplainer.Wait::reason).orElse(null),
-        wait.map(WaitExplainer.Wait::detail).orElse(null));
+        wait.map(WaitExplainer.Wait::detail).orElse(null),
+        isStopped(run.tasks().get(task)) ? attempt.getNumber() - 1 : null);
+  }
+
+  private boolean isStopped(TaskState state) {
+    return RunStates.isFinished(run.header())
+        && !TaskStates.hasStarted(state)
+        && state.getEarlierCount() > 0
+        && state.getEarlierList().getLast().getSupersessionCause()
+            == AttemptState.SupersessionCause.RUN_ENDED;
   }
 
   private long getElapsedMs(int task) {
