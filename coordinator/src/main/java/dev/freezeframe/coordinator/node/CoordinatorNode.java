@@ -1,7 +1,7 @@
 package dev.freezeframe.coordinator.node;
 
 import dev.freezeframe.artifact.transfer.StorageClient;
-import dev.freezeframe.coordinator.comparison.DiffRoute;
+import dev.freezeframe.coordinator.comparison.DiffRoutes;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.CoordinatorSettings;
 import dev.freezeframe.coordinator.http.ApiServer;
@@ -20,7 +20,7 @@ import dev.freezeframe.coordinator.inspection.InspectionRoutes;
 import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
 import dev.freezeframe.coordinator.raft.ReplicaOptions;
-import dev.freezeframe.coordinator.storage.ReproductionRoute;
+import dev.freezeframe.coordinator.storage.ReproductionRoutes;
 import dev.freezeframe.coordinator.storage.RpcCachePorts;
 import dev.freezeframe.coordinator.storage.StorageService;
 import dev.freezeframe.protocol.MachineId;
@@ -120,8 +120,8 @@ public final class CoordinatorNode implements AutoCloseable {
     routes.add(storage.getRoutes());
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
     routes.add(new DebugRoutes(service, transport.getRpcClient()));
-    routes.add(new DiffRoute(service, storage.getSourceUploads()));
-    routes.add(new ReproductionRoute(service, new StorageClient(transport.getRpcClient())));
+    routes.add(new DiffRoutes(service, storage.getSourceUploads()));
+    routes.add(new ReproductionRoutes(service, new StorageClient(transport.getRpcClient())));
     routes.add(new MachineProfileRoute(service, transport.getRpcClient()));
     routes.add(new ToolchainRoute(service, transport.getRpcClient()));
     routes.add(

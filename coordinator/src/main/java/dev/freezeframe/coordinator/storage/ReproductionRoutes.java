@@ -44,7 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Sends the command and all input files of a task, so that a client can run it. */
-public record ReproductionRoute(CoordinatorService coordinator, StorageClient client)
+public record ReproductionRoutes(CoordinatorService coordinator, StorageClient client)
     implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {

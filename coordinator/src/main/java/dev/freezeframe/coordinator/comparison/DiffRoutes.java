@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /** Compares an attempt with an earlier one, or with one of the same task in another run. */
-public record DiffRoute(CoordinatorService coordinator, SourceUploads uploads)
+public record DiffRoutes(CoordinatorService coordinator, SourceUploads uploads)
     implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
