@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param excludedPaths files and directories that are not uploaded
  * @param includedPaths files and directories that are uploaded even if they look like secrets
  * @param labels labels that the worker of every task must have
+ * @param hostPaths the absolute paths that every task shares with the host of its worker
  * @param rebuild whether edges that are up to date run too
  * @param testPattern a regular expression that selects CTest or Meson tests to run after the
  *     targets
@@ -39,6 +40,7 @@ public record BuildOptions(
     List<Path> includedPaths,
     Map<String, String> environment,
     Map<String, String> labels,
+    List<String> hostPaths,
     boolean rebuild,
     Optional<String> testPattern,
     int maxJobCount,
@@ -66,9 +68,12 @@ public record BuildOptions(
         createTaskKey());
   }
 
-  /** Returns a text that two commands share if their tasks have the same variables and labels. */
+  /**
+   * Returns a text that two commands share if their tasks have the same variables, labels and host
+   * paths.
+   */
   public String createTaskKey() {
-    return Stream.of(environment, labels)
+    return Stream.of(environment, labels, Map.of("host paths", String.join("\0", hostPaths)))
         .flatMap(
             values ->
                 Stream.concat(
@@ -114,6 +119,7 @@ public record BuildOptions(
         .setName(name)
         .setCommand(command)
         .putAllEnvironment(environment)
+        .addAllHostPaths(hostPaths)
         .setRequirements(Requirements.newBuilder().putAllLabels(labels).setOverlays(true));
   }
 }

@@ -101,6 +101,7 @@ public final class PlanVerifier {
   private void checkTask(int index) {
     checkKey(index, "run", task -> checkCommand(task.getCommand()));
     checkKey(index, "env", task -> task.getEnvironmentMap().forEach(PlanVerifier::checkVariable));
+    checkKey(index, "host_paths", task -> checkHostPaths(task.getHostPathsList()));
     checkKey(index, "name", task -> checkSerializedSize("the task", task));
     checkKey(index, "timeout", PlanVerifier::checkDurations);
     checkKey(
@@ -155,6 +156,16 @@ public final class PlanVerifier {
       throw new IllegalArgumentException(
           "the serialized size of %s exceeds the limit of %d bytes"
               .formatted(subject, WorkflowLimits.MAX_SERIALIZED_BYTES));
+    }
+  }
+
+  private static void checkHostPaths(List<String> paths) {
+    checkRange("the number of host paths", paths.size(), 0, WorkflowLimits.MAX_HOST_PATHS);
+    for (String path : paths) {
+      WorkflowLimits.checkText("a host path", path, WorkflowLimits.MAX_PATH_BYTES);
+      checkCondition(
+          path.startsWith("/"),
+          "the host path " + Diagnostics.quoteValue(path) + " is not absolute");
     }
   }
 

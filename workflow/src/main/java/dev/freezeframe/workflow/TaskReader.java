@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the keys of one task. */
 final class TaskReader {
   private static final String TASK_KEYS =
-      "run, inputs, outputs, needs, sends_to, env, timeout, retries, cache, resources or estimated_duration";
+      "run, inputs, outputs, needs, sends_to, env, host_paths, timeout, retries, cache, resources or estimated_duration";
 
   private final FieldReader reader;
   private final Set<String> taskIds;
@@ -34,6 +34,7 @@ final class TaskReader {
             plan.setCommand(FieldReader.isNull(field.value()) ? "" : reader.readText(field));
         case "outputs" -> readOutputs(field, plan);
         case "env" -> plan.putAllEnvironment(reader.readTextMapping(field));
+        case "host_paths" -> reader.readList(field).forEach(item -> plan.addHostPaths(item.text()));
         case "timeout" -> readMs(field).ifPresent(plan::setTimeoutMs);
         case "estimated_duration" -> readMs(field).ifPresent(plan::setEstimatedDurationMs);
         case "retries" -> readOptional(field, Quantities::parseCount).ifPresent(plan::setRetries);

@@ -27,6 +27,7 @@ public final class WorkflowLimits {
   /** A task's result describes each of its channels, and must fit in one Raft entry too. */
   static final int MAX_RECEIVERS = MAX_TASKS;
 
+  static final int MAX_HOST_PATHS = 100;
   static final int MAX_RETRIES = 100;
   static final int MAX_MILLI_CPUS = 4_096_000;
 

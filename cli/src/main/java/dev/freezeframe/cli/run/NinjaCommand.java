@@ -125,6 +125,12 @@ public final class NinjaCommand extends CliCommand {
   Map<String, String> environment = new LinkedHashMap<>();
 
   @Option(
+      names = "--host-path",
+      paramLabel = "PATH",
+      description = "Let tasks see this absolute path in their worker's /tmp or /dev/shm.")
+  List<String> hostPaths = new ArrayList<>();
+
+  @Option(
       names = "--source-directory",
       paramLabel = "DIRECTORY",
       description = "Upload this directory instead of the detected ones.")
@@ -417,6 +423,7 @@ public final class NinjaCommand extends CliCommand {
         includedPaths,
         new ClientEnvironment(System.getenv()).createTaskEnvironment(environment),
         labels,
+        hostPaths,
         rebuild,
         Optional.ofNullable(testPattern).or(() -> runsTests ? Optional.of(".") : Optional.empty()),
         maxJobCount,

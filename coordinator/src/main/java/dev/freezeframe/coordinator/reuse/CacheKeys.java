@@ -46,6 +46,7 @@ final class CacheKeys {
                 plan.getName(),
                 plan.getCommand(),
                 joinMap(plan.getEnvironmentMap()),
+                joinFields(plan.getHostPathsList().stream()),
                 joinMap(plan.getRequirements().getLabelsMap()),
                 joinFields(
                     Stream.concat(

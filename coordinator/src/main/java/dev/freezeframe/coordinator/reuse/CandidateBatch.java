@@ -197,7 +197,7 @@ final class CandidateBatch {
   private void compareHost(Candidate candidate, WorkerAddress host, HostAnswer answer) {
     if (!getPlan(candidate).containsEnvironment("PATH")
         && answer.searchPathHash() != candidate.result.getPurity().getSearchPathHash()) {
-      candidate.markRejected("worker " + host.getWorker() + " has another PATH");
+      candidate.markRejected("worker " + host.getWorker() + " has another PATH or sandbox version");
     } else if (!answer.differences().isEmpty()) {
       for (Observation recorded : candidate.hostObservations) {
         Observation actual = answer.differences().get(recorded);

@@ -237,10 +237,23 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       if (Terminations.isSuccess(termination)) {
         workspace.checkOutputs();
       }
-      return termination;
+      return addFailureHint(termination);
     } catch (IOException | RuntimeException | StackOverflowError e) {
       return describeOutputFailure(e, reported);
     }
+  }
+
+  private Termination addFailureHint(Termination termination) {
+    if (termination.getCause() != Termination.Cause.EXIT_CODE
+        || !launcher.getCapabilities().namespaces()) {
+      return termination;
+    }
+    return workspace
+        .findFailureHint(specification, termination.getLogTail())
+        .map(
+            hint ->
+                termination.toBuilder().setMessage(termination.getMessage() + "; " + hint).build())
+        .orElse(termination);
   }
 
   /** The command may have read zeros from any unsynced file: an input, a layer, or its own. */
@@ -298,13 +311,17 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
           Terminations.isSuccess(termination)
               ? workspace.collectObservations(specification)
               : Optional.empty();
+      List<Observation> partialObservations =
+          Terminations.isSuccess(termination) && observations.isEmpty()
+              ? workspace.collectPartialObservations(specification)
+              : List.of();
+      if (Terminations.isSuccess(termination)) {
+        workspace.checkHiddenReads(specification);
+      }
       AttemptResult result =
           new ResultSaver(
                   attempt, storage.getSaver(), log, endpoint.seal(), collector, observations)
-                  .includePartialObservations(
-                      Terminations.isSuccess(termination) && observations.isEmpty()
-                          ? workspace.collectPartialObservations(specification)
-                          : List.of())
+                  .includePartialObservations(partialObservations)
                   .saveResult(
                       termination,
                       new BundleSaver.ReplicaHints(

@@ -39,6 +39,9 @@ final class Terminations {
                       + " running; end it, as with \"server & trap 'kill $!' EXIT\", or redirect its standard output and standard error")
               : Termination.newBuilder().setExitCode(0).build();
       case SandboxExit.LogFailed(String message) -> createWorkerFailure(message);
+      case SandboxExit.HostPathChanged(String path) ->
+          createWorkerFailure(
+              path + " was deleted, renamed or replaced on the worker's host while the task ran");
       case SandboxExit.KilledByWatchdog() ->
           createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
       case SandboxExit.SetupFailed(String message) ->

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.action.LocalTools;
 import dev.freezeframe.action.ScratchPaths;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.AttemptId;
@@ -12,7 +13,9 @@ import dev.freezeframe.worker.overlay.BuildEnvironment;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.OverlayMount;
+import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
+import dev.freezeframe.worker.sandbox.TemporaryDirectories;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -29,6 +32,10 @@ import java.util.function.Consumer;
 final class Workspace {
   private static final Path SOCKET_DIRECTORY = Path.of("socket");
 
+  /** It stays in a reused tree, so that no sandbox has to create it. */
+  private static final Path SANDBOX_ROOT_MOUNT_POINT =
+      ScratchDirectories.TEMPORARY_DIRECTORY.resolve(SandboxLauncher.SANDBOX_ROOT.getFileName());
+
   private final AttemptId attempt;
   private final WorkerStorage storage;
   private final InputSpace.Share inputSpace;
@@ -37,6 +44,7 @@ final class Workspace {
   private volatile Optional<PrivateDirectory> privateDirectory = Optional.empty();
   private Optional<RootMounts> roots = Optional.empty();
   private Optional<AccessRecorder> recorder = Optional.empty();
+  private TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
 
   /**
    * The command must create these. In the roots, every change is an output and none is required.
@@ -56,7 +64,8 @@ final class Workspace {
 
   /** Fetches the inputs and creates the files. {@link #releaseFiles} must precede another try. */
   void prepareFiles(AttemptSpecification specification) throws IOException, InterruptedException {
-    Set<Path> directories = new HashSet<>(List.of(PrivateDirectory.PATH, SOCKET_DIRECTORY));
+    Set<Path> directories =
+        new HashSet<>(List.of(PrivateDirectory.PATH, SOCKET_DIRECTORY, SANDBOX_ROOT_MOUNT_POINT));
     if (!specification.hasOverlay()) {
       privateOutputs = specification.getOutputsList();
       directories.addAll(PrivateDirectory.listOutputParents(privateOutputs));
@@ -77,6 +86,47 @@ final class Workspace {
     } else if (specification.getObservesHostFiles()) {
       recorder = Optional.of(new AccessRecorder());
     }
+    temporaryDirectories =
+        TemporaryDirectories.create(
+            getScratchDirectory().resolve(ScratchDirectories.TEMPORARY_DIRECTORY),
+            specification.getHostPathsList(),
+            specification.getEnvironmentOrDefault("PATH", LocalTools.DEFAULT_SEARCH_PATH),
+            listRoots(specification));
+    recorder.ifPresent(present -> present.setTemporaryDirectories(temporaryDirectories));
+  }
+
+  private static List<Path> listRoots(AttemptSpecification specification) {
+    return specification.getOverlay().getWorkspace().getRootsList().stream()
+        .map(root -> Path.of(root.getPath()))
+        .toList();
+  }
+
+  /** Refuses a success whose collected observations show that it has missed a host file. */
+  void checkHiddenReads(AttemptSpecification specification) throws InvalidTreeException {
+    Optional<String> path = recorder.flatMap(AccessRecorder::findHiddenRead);
+    if (path.isPresent()) {
+      throw new InvalidTreeException(
+          "the command looked for a file that it cannot see: "
+              + describeHiddenPath(path.get(), specification));
+    }
+  }
+
+  /** Describes a hidden host file that a failed task names in its command, variables or log. */
+  Optional<String> findFailureHint(AttemptSpecification specification, String logTail) {
+    String text =
+        String.join(
+            "\n",
+            logTail,
+            specification.getCommand(),
+            String.join("\n", specification.getEnvironmentMap().values()));
+    return temporaryDirectories
+        .findHiddenPath(text, listRoots(specification))
+        .map(path -> describeHiddenPath(path, specification));
+  }
+
+  private static String describeHiddenPath(String path, AttemptSpecification specification) {
+    return "the worker's host has %s, but a task has its own /tmp and /dev/shm; share it with %s"
+        .formatted(path, specification.hasOverlay() ? "--host-path" : "host_paths");
   }
 
   /** Describes the sandbox in which the command sees the prepared files. */
@@ -99,7 +149,8 @@ final class Workspace {
         specification.getCritical() ? SchedulingPolicy.BATCH : SchedulingPolicy.IDLE,
         specification.getOutputsList(),
         file -> scratchPaths.containsPath(file.toString()),
-        specification.getReceiverNamesCount() > 0);
+        specification.getReceiverNamesCount() > 0,
+        temporaryDirectories);
   }
 
   Path getPrivateDirectory() {

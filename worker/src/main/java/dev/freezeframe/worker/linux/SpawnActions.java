@@ -20,9 +20,11 @@ public final class SpawnActions {
   private static final int CLONE_NEWUSER = 0x10000000;
   private static final int CLONE_NEWPID = 0x20000000;
   private static final int MS_BIND = 0x1000;
+  private static final int MS_MOVE = 0x2000;
   private static final int MS_REC = 0x4000;
   private static final int MS_SLAVE = 0x80000;
   private static final int DIRECTORY_MODE = 0755;
+  private static final int REGULAR_FILE_MODE = 0100644;
   private static final int SIGCHLD = 17;
   private static final int LINUX_CAPABILITY_VERSION_3 = 0x20080522;
   private static final int CAP_SYS_ADMIN = 21;
@@ -163,6 +165,19 @@ public final class SpawnActions {
   public void bindMount(Path source, Path target) throws IOException {
     addMountCall(
         "mount " + source + " on " + target, source.toString(), target, "", MS_BIND | MS_REC, "");
+  }
+
+  /** Moves the mount at {@code source} and the mounts below it to {@code target}. */
+  public void moveMount(Path source, Path target) throws IOException {
+    addMountCall("move a mount to " + target, source.toString(), target, "", MS_MOVE, "");
+  }
+
+  /** Ignores a failure, which the action that needs {@code file} reports. */
+  public void tryCreateFile(Path file) throws IOException {
+    chain.addUncheckedCall(
+        SystemCall.FUNCTION,
+        SystemCall.MKNODAT.prependNumber(
+            Descriptor.AT_FDCWD, allocateString(file.toString()), REGULAR_FILE_MODE, 0));
   }
 
   /**

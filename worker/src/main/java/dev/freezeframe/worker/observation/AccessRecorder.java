@@ -9,6 +9,7 @@ import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
 import dev.freezeframe.worker.observation.FileAccess.Operation;
 import dev.freezeframe.worker.sandbox.SystemCallHandler;
+import dev.freezeframe.worker.sandbox.TemporaryDirectories;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -63,6 +64,8 @@ public final class AccessRecorder implements SystemCallHandler {
   private @Nullable CallArguments arguments;
   private boolean hasInterruptedCall;
   private volatile Set<String> replacedPaths = Set.of();
+  private volatile Optional<String> hiddenRead = Optional.empty();
+  private volatile TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
   private volatile Optional<AllocationObserver> allocations = Optional.empty();
 
   /** The kernel permits only one seccomp listener for a process. */
@@ -91,6 +94,16 @@ public final class AccessRecorder implements SystemCallHandler {
   public AccessRecorder includeObserver(AllocationObserver observer) {
     allocations = Optional.of(observer);
     return this;
+  }
+
+  /** Must be called if the sandbox shares host paths. */
+  public void setTemporaryDirectories(TemporaryDirectories directories) {
+    temporaryDirectories = directories;
+  }
+
+  /** Returns one of the {@link HiddenReads}, once observations have been collected. */
+  public Optional<String> findHiddenRead() {
+    return hiddenRead;
   }
 
   @Override
@@ -131,10 +144,11 @@ public final class AccessRecorder implements SystemCallHandler {
       if (incompletenessReason.isPresent()) {
         throw new UnobservableException(incompletenessReason.get());
       }
-      var files = new InitialFiles(scope, hostDigests, accesses.size());
+      var files = new InitialFiles(scope, temporaryDirectories, hostDigests, accesses.size());
       var collector = new ObservationCollector(files, startTime);
       List<Observation> observations = collector.collectObservations(accesses);
       replacedPaths = collector.getReplacedPaths();
+      hiddenRead = collector.findHiddenRead();
       return Optional.of(observations);
     } catch (IOException e) {
       LOGGER.info("The reads of a task are unknown: {}", e.getMessage());
@@ -155,8 +169,11 @@ public final class AccessRecorder implements SystemCallHandler {
       ObservationScope scope, DigestSource hostDigests) {
     recordingLock.lock();
     try {
-      var files = new InitialFiles(scope, hostDigests, accesses.size());
-      return new ObservationCollector(files, startTime).collectPartialObservations(accesses);
+      var files = new InitialFiles(scope, temporaryDirectories, hostDigests, accesses.size());
+      var collector = new ObservationCollector(files, startTime);
+      List<Observation> observations = collector.collectPartialObservations(accesses);
+      hiddenRead = collector.findHiddenRead();
+      return observations;
     } catch (IOException | RuntimeException e) {
       LOGGER.info("None of the reads of a task are known: {}", e.getMessage());
       return List.of();

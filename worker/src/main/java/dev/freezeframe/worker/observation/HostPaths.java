@@ -16,7 +16,6 @@ final class HostPaths {
   private static final List<String> OMITTED_TREES =
       List.of(
           SANDBOX_ROOT,
-          "/tmp/hsperfdata_" + System.getProperty("user.name"),
           "/dev",
           "/proc",
           "/run",

@@ -7,6 +7,7 @@ import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.worker.linux.FileStatusReader;
+import dev.freezeframe.worker.sandbox.TemporaryDirectories;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,14 +35,32 @@ final class InitialFiles {
   }
 
   private final ObservationScope scope;
+  private final TemporaryDirectories temporary;
   private final LocalFileView host;
   private final Map<String, PathState> states;
   private final List<String> includedTrees = new ArrayList<>();
 
-  InitialFiles(ObservationScope scope, DigestSource hostDigests, int expectedPathCount) {
+  InitialFiles(
+      ObservationScope scope,
+      TemporaryDirectories temporary,
+      DigestSource hostDigests,
+      int expectedPathCount) {
     this.states = HashMap.newHashMap(expectedPathCount);
     this.scope = scope;
-    this.host = new LocalFileView(hostDigests, new FileStatusReader()::findStatus);
+    this.temporary = temporary;
+    var reader = new FileStatusReader();
+    this.host =
+        new LocalFileView(
+            hostDigests,
+            path -> temporary.hidesHostPath(path) ? Optional.empty() : reader.findStatus(path));
+  }
+
+  /** Returns whether {@code path} was absent for the task, whatever the host has there. */
+  boolean isHiddenHostPath(String path) {
+    return temporary.hidesHostPath(path)
+        && isHostPath(path)
+        && !FileTrees.isWithin(path, HostPaths.SANDBOX_ROOT)
+        && !scope.preparedDirectories().contains(path);
   }
 
   ObservationScope getScope() {
@@ -127,7 +146,8 @@ final class InitialFiles {
       state =
           new PathState(
               isHostPath,
-              (scope.isOmitted().test(path) || (isHostPath && HostPaths.isOmitted(path)))
+              (scope.isOmitted().test(path)
+                      || (isHostPath && (HostPaths.isOmitted(path) || temporary.isPrivate(path))))
                   && includedTrees.stream().noneMatch(tree -> FileTrees.isWithin(path, tree)));
       states.put(path, state);
     }

@@ -15,6 +15,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -39,6 +40,7 @@ final class ObservationCollector {
   private final InitialFiles files;
   private final HostChanges hostChanges;
   private final ReplacedFiles replacedFiles;
+  private final HiddenReads hiddenReads;
   private final Map<Observation.Kind, Map<String, Evidence>> questions =
       new EnumMap<>(Observation.Kind.class);
 
@@ -46,6 +48,12 @@ final class ObservationCollector {
     this.files = files;
     this.hostChanges = new HostChanges(files.getHost(), startTime);
     this.replacedFiles = new ReplacedFiles(files);
+    this.hiddenReads = new HiddenReads(files);
+  }
+
+  /** Returns one of the {@link HiddenReads} among the accesses that have been collected. */
+  Optional<String> findHiddenRead() {
+    return hiddenReads.findPath();
   }
 
   /** Returns the {@link ReplacedFiles} that {@link #collectObservations} has found. */
@@ -139,6 +147,7 @@ final class ObservationCollector {
     }
     for (String path : resolution.getPaths()) {
       replacedFiles.addAccess(access.operation(), path);
+      hiddenReads.addAccess(access.operation(), path);
       switch (access.operation()) {
         case START_EMPTY, START_EMPTY_AFTER_TEST -> {}
         case INSPECT -> addRead(path, ENTRY, lookup, resolution, /* readsContent= */ false);

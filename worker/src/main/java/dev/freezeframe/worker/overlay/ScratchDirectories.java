@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class ScratchDirectories {
+  /** The subdirectory that gets the mode of {@code /tmp}. */
+  public static final Path TEMPORARY_DIRECTORY = Path.of("tmp");
+
+  private static final int TEMPORARY_DIRECTORY_MODE = 01777;
   private static final Logger LOGGER = LoggerFactory.getLogger(ScratchDirectories.class);
   private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_IDLE_TREES = 256;
@@ -129,6 +133,10 @@ public final class ScratchDirectories {
     Map<Path, Map<String, Object>> attributesByDirectory = new HashMap<>();
     for (Path subdirectory : subdirectories) {
       Files.createDirectories(root.resolve(subdirectory));
+      if (subdirectory.startsWith(TEMPORARY_DIRECTORY)) {
+        Files.setAttribute(
+            root.resolve(TEMPORARY_DIRECTORY), "unix:mode", TEMPORARY_DIRECTORY_MODE);
+      }
       for (Path path = root.resolve(subdirectory);
           !path.equals(directory);
           path = requireNonNull(path.getParent())) {

@@ -71,7 +71,12 @@ final class CommandAttacher {
               ? setupSpawner.joinSandbox(
                   init.get(), attached, streams, tag, Optional.ofNullable(connection))
               : setupSpawner.createSandbox(
-                  attached, streams, tag, Optional.empty(), Optional.ofNullable(connection));
+                  attached,
+                  setupSpawner.planMounts(attached),
+                  streams,
+                  tag,
+                  Optional.empty(),
+                  Optional.ofNullable(connection));
       listenerReceived =
           connection == null
               ? CompletableFuture.completedFuture(false)

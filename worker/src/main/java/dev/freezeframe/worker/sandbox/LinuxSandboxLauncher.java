@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   private final SandboxProbe probe;
   private final SetupSpawner setupSpawner;
   private final EventLoop logLoop;
+  private final HostPathMonitor hostPathMonitor;
   private final Supervisor supervisor;
   private final HandlerThreads handlerThreads;
   private final WritebackMonitor writebackMonitor;
@@ -63,6 +65,8 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     probe = new SandboxProbe(stateDirectory, tags);
     setupSpawner = selectSetupSpawner(spawner, options, stateDirectory);
     logLoop = addResource(new EventLoop("task-logs", /* favored= */ false));
+    hostPathMonitor =
+        addResource(new HostPathMonitor(/* usesInotify= */ setupSpawner.usesNamespaces()));
     supervisor = addResource(new Supervisor(spawner, tags, setupSpawner.usesNamespaces()));
     handlerThreads = new HandlerThreads(supervisor.getWatchdog().getKeeper());
     writebackMonitor = addResource(new WritebackMonitor(dataDirectory, this::tryOpenOverlay));
@@ -144,18 +148,50 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
       throw new IOException(
           "the task needs overlay mounts, which this worker's machine does not permit");
     }
+    Optional<MountTable> mounts = setupSpawner.planMounts(specification);
+    HostPathMonitor.Watch watch =
+        hostPathMonitor.watchPaths(mounts.map(MountTable::getHostDependencies).orElse(List.of()));
+    try {
+      Sandbox sandbox =
+          createWithLog(
+              specification, mounts, handler, exit -> reportExit(exit, watch, exitListener));
+      watch.addChangeListener(sandbox::kill);
+      return sandbox;
+    } catch (IOException | RuntimeException e) {
+      watch.cancel();
+      throw e;
+    }
+  }
+
+  private static void reportExit(
+      SandboxExit exit, HostPathMonitor.Watch watch, Consumer<SandboxExit> exitListener) {
+    watch.finish(
+        changedPath ->
+            exitListener.accept(
+                changedPath
+                    .<SandboxExit>map(path -> new SandboxExit.HostPathChanged(path.toString()))
+                    .orElse(exit)));
+  }
+
+  private Sandbox createWithLog(
+      SandboxSpecification specification,
+      Optional<MountTable> mounts,
+      Optional<SystemCallHandler> handler,
+      Consumer<SandboxExit> exitListener)
+      throws IOException {
     Descriptor.Pipe pipe = Descriptor.createPipe();
     // If the launch fails, closing the write end also ends the LogPipe.
     try (Descriptor output = pipe.writeEnd()) {
       var log = new LogPipe(logLoop, pipe.readEnd(), specification.logFile());
       var outputFiles =
           new OutputFiles(specification, setupSpawner.getWorkingDirectory(specification), log);
-      return startSandbox(outputFiles, output, handler, exitListener);
+      return startSandbox(outputFiles, mounts, output, handler, exitListener);
     }
   }
 
   private Sandbox startSandbox(
       OutputFiles outputFiles,
+      Optional<MountTable> mounts,
       Descriptor output,
       Optional<SystemCallHandler> handler,
       Consumer<SandboxExit> exitListener)
@@ -172,6 +208,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
       SandboxSetup setup =
           setupSpawner.createSandbox(
               specification,
+              mounts,
               new StandardStreams(input, output, output),
               tag,
               cgroup.map(CgroupFreezer::getProcessListFile),

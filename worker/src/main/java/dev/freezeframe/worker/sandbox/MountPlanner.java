@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.sandbox;
 
+import static dev.freezeframe.worker.sandbox.TemporaryDirectories.SHARED_MEMORY;
+import static dev.freezeframe.worker.sandbox.TemporaryDirectories.TMP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.worker.linux.Descriptor;
@@ -14,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,22 +29,31 @@ import java.util.regex.Pattern;
 /**
  * Decides the mounts of a sandbox's namespace.
  *
- * <p>Everything that comes from the host is first mounted below {@link #SANDBOX_ROOT}. Only then
- * are paths hidden and overlays moved to their targets, since either can cover the data directory.
+ * <p>Everything that comes from the host is first mounted below the future {@link #SANDBOX_ROOT}.
+ * Only then are host directories covered, since any of them can contain the data directory.
+ *
+ * <p>Each mount point belongs to the sandbox or is one of {@link MountTable#getHostDependencies}.
+ * Those of hidden paths are the exception: their loss cannot change the task's own files.
  */
 final class MountPlanner implements AutoCloseable {
-  /** A mount point that any user can create, so that sandboxes need no root file system. */
-  static final Path SANDBOX_ROOT = Path.of("/tmp/.freezeframe");
+  static final Path SANDBOX_ROOT = TMP.resolve(".freezeframe");
 
   static final Path WORKING_DIRECTORY = SANDBOX_ROOT.resolve("work");
 
   private static final Path FILE_SYSTEM_ROOT = Path.of("/");
-  private static final Path JVM_STATISTICS_DIRECTORY =
-      Path.of("/tmp/hsperfdata_" + System.getProperty("user.name"));
+  private static final Path PROCFS = Path.of("/proc");
+
+  /** Where the private {@code /tmp} is assembled. No source of a mount can be below it. */
+  private static final Path STAGING_DIRECTORY = PROCFS;
+
+  private static final String TEMPORARY_DIRECTORY_OPTIONS = "mode=1777";
   private static final Pattern OVERLAY_SEPARATORS = Pattern.compile("[,:\"\\\\]");
   private static final int MAX_OPTION_BYTES = 4095;
 
   private record StagedSkeleton(Path path, Set<MountPoints.Entry> entries) {}
+
+  /** What is to appear at a target, by its path below {@link #SANDBOX_ROOT}. */
+  private record StagedSource(Path path, boolean isDirectory) {}
 
   private final Path dataDirectory;
   private final LauncherOptions.HiddenPaths hiddenPaths;
@@ -50,7 +62,8 @@ final class MountPlanner implements AutoCloseable {
   /** Only root of the initial user namespace may use the extended attributes "trusted.*". */
   private final boolean hasTrustedAttributes;
 
-  private final Descriptor sandboxRootLock;
+  private final boolean hasSharedMemoryDirectory = Files.isDirectory(SHARED_MEMORY);
+  private final Descriptor dataDirectoryLock;
 
   MountPlanner(LauncherOptions options, Path stateDirectory, boolean usesUserNamespace)
       throws IOException {
@@ -58,49 +71,110 @@ final class MountPlanner implements AutoCloseable {
     this.mountPoints = new MountPoints(stateDirectory, Files::isWritable);
     this.hasTrustedAttributes = !usesUserNamespace && isInInitialUserNamespace();
     this.hiddenPaths = options.hiddenPaths();
-    createSandboxRoot();
-    // Deleting the directory would detach every sandbox's mounts; systemd-tmpfiles honors the lock.
-    sandboxRootLock = Descriptor.openFile(SANDBOX_ROOT, Descriptor.Access.READ);
-    sandboxRootLock.tryLock(/* exclusive= */ false);
+    // The lock keeps systemd-tmpfiles out of a data directory below /tmp or /var/tmp.
+    dataDirectoryLock = Descriptor.openFile(dataDirectory, Descriptor.Access.READ);
+    dataDirectoryLock.tryLock(/* exclusive= */ false);
   }
 
   MountTable planMounts(SandboxSpecification specification) throws IOException {
-    createSandboxRoot();
     var table = new MountTable(dataDirectory);
-    table.addFileSystem("tmpfs", SANDBOX_ROOT, "mode=755,size=64k");
-    table.addBindMount(specification.hostWorkingDirectory(), table.addDirectory(WORKING_DIRECTORY));
+    TemporaryDirectories temporary = specification.temporaryDirectories();
+    Path stagedRoot = stageSandboxRoot(table, temporary);
+    table.addBindMount(
+        specification.hostWorkingDirectory(),
+        table.addDirectory(stagedRoot.resolve(WORKING_DIRECTORY.getFileName())));
     for (ExposedDirectory directory : specification.exposedDirectories()) {
       table.addBindMount(
-          directory.hostDirectory(), table.addDirectory(SANDBOX_ROOT.resolve(directory.name())));
+          directory.hostDirectory(), table.addDirectory(stagedRoot.resolve(directory.name())));
     }
-    // Sorted, so that a target comes before the targets nested in it.
-    Map<Path, Path> overlayByTarget = new TreeMap<>();
-    Map<Path, Path> overlayByUpperDirectory = new HashMap<>();
-    for (OverlayMount overlay : specification.overlays()) {
-      discardVolatileMarker(overlay);
-      if (overlay.target().equals(specification.hostWorkingDirectory())) {
-        table.addFileSystem("overlay", WORKING_DIRECTORY, formatOverlayOptions(overlay));
-      } else {
-        Path stagedOverlay = overlayByUpperDirectory.get(overlay.upperDirectory());
-        if (stagedOverlay == null) {
-          stagedOverlay =
-              table.addDirectory(SANDBOX_ROOT.resolve(".overlay-" + overlayByTarget.size()));
-          table.addFileSystem("overlay", stagedOverlay, formatOverlayOptions(overlay));
-          overlayByUpperDirectory.put(overlay.upperDirectory(), stagedOverlay);
-        }
-        overlayByTarget.put(
-            overlay.target().normalize(), stagedOverlay.resolve(overlay.subdirectory()));
+    Map<Path, StagedSource> sourceByTarget = stageOverlays(table, stagedRoot, specification);
+    Set<Path> overlayTargets = Set.copyOf(sourceByTarget.keySet());
+    Map<Path, StagedSkeleton> skeletonByDirectory =
+        stageSkeletons(table, stagedRoot, overlayTargets, temporary);
+    // This comes first, so that a shared directory keeps its hidden paths hidden.
+    hidePaths(table, temporary);
+    for (Path path : temporary.sharedPaths()) {
+      // The task's own files take precedence, and the host's directories are not covered.
+      if (overlayTargets.stream().noneMatch(path::startsWith)
+          && !path.equals(TMP)
+          && !path.equals(SHARED_MEMORY)) {
+        sourceByTarget.put(path, stageSharedPath(table, stagedRoot, path, sourceByTarget.size()));
       }
     }
-    Map<Path, StagedSkeleton> skeletonByDirectory = stageSkeletons(table, overlayByTarget.keySet());
-    hidePaths(table);
-    isolateJvmStatistics(table);
-    table.addProcfs(Path.of("/proc"));
-    attachOverlays(table, overlayByTarget, skeletonByDirectory);
+    coverTemporaryDirectories(table, temporary);
+    table.addProcfs(PROCFS);
+    attachSources(table, sourceByTarget, skeletonByDirectory);
     Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT))
         .map(StagedSkeleton::path)
         .ifPresent(table::addRootChange);
     return table;
+  }
+
+  /** Returns where {@link #SANDBOX_ROOT} is until {@link #coverTemporaryDirectories}. */
+  private static Path stageSandboxRoot(MountTable table, TemporaryDirectories temporary)
+      throws IOException {
+    Path stagedRoot = STAGING_DIRECTORY.resolve(SANDBOX_ROOT.getFileName());
+    if (!temporary.isPrivate(TMP.toString())) {
+      createSandboxRootOnHost();
+      table.addHostDependency(SANDBOX_ROOT);
+      stagedRoot = SANDBOX_ROOT;
+    } else if (temporary.hostDirectory().isPresent()) {
+      table.addBindMount(temporary.hostDirectory().get(), STAGING_DIRECTORY);
+    } else {
+      table.addFileSystem("tmpfs", STAGING_DIRECTORY, TEMPORARY_DIRECTORY_OPTIONS);
+    }
+    table.addFileSystem("tmpfs", table.addDirectory(stagedRoot), "mode=755,size=64k");
+    return stagedRoot;
+  }
+
+  private void coverTemporaryDirectories(MountTable table, TemporaryDirectories temporary) {
+    if (temporary.isPrivate(TMP.toString())) {
+      table.addMountMove(STAGING_DIRECTORY, TMP);
+      table.addHostDependency(TMP);
+    }
+    if (hasSharedMemoryDirectory && temporary.isPrivate(SHARED_MEMORY.toString())) {
+      table.addFileSystem("tmpfs", SHARED_MEMORY, TEMPORARY_DIRECTORY_OPTIONS);
+      table.addHostDependency(SHARED_MEMORY);
+    }
+  }
+
+  /** The result is sorted, so that a target comes before the targets nested in it. */
+  private Map<Path, StagedSource> stageOverlays(
+      MountTable table, Path stagedRoot, SandboxSpecification specification) throws IOException {
+    Map<Path, StagedSource> sourceByTarget = new TreeMap<>();
+    Map<Path, String> nameByUpperDirectory = new HashMap<>();
+    for (OverlayMount overlay : specification.overlays()) {
+      discardVolatileMarker(overlay);
+      if (overlay.target().equals(specification.hostWorkingDirectory())) {
+        table.addFileSystem(
+            "overlay",
+            stagedRoot.resolve(WORKING_DIRECTORY.getFileName()),
+            formatOverlayOptions(overlay));
+        continue;
+      }
+      String name = nameByUpperDirectory.get(overlay.upperDirectory());
+      if (name == null) {
+        name = ".overlay-" + sourceByTarget.size();
+        table.addFileSystem(
+            "overlay", table.addDirectory(stagedRoot.resolve(name)), formatOverlayOptions(overlay));
+        nameByUpperDirectory.put(overlay.upperDirectory(), name);
+      }
+      sourceByTarget.put(
+          overlay.target().normalize(),
+          new StagedSource(
+              SANDBOX_ROOT.resolve(name).resolve(overlay.subdirectory()), /* isDirectory= */ true));
+    }
+    return sourceByTarget;
+  }
+
+  private static StagedSource stageSharedPath(
+      MountTable table, Path stagedRoot, Path path, int index) {
+    var source = new StagedSource(SANDBOX_ROOT.resolve(".host-" + index), Files.isDirectory(path));
+    table.addBindMount(
+        path,
+        table.addMountPoint(stagedRoot.resolve(source.path().getFileName()), source.isDirectory()));
+    table.addHostDependency(path);
+    return source;
   }
 
   /** After a write-back error, the kernel refuses volatile mounts until a sync has reported it. */
@@ -114,19 +188,30 @@ final class MountPlanner implements AutoCloseable {
     }
   }
 
-  private Map<Path, StagedSkeleton> stageSkeletons(MountTable table, Set<Path> targets)
+  /** Provides the mount points that {@code targets} need in the host's directories. */
+  private Map<Path, StagedSkeleton> stageSkeletons(
+      MountTable table, Path stagedRoot, Set<Path> targets, TemporaryDirectories temporary)
       throws IOException {
+    Set<Path> hostTargets = new HashSet<>(targets);
+    hostTargets.removeIf(
+        target ->
+            temporary.isPrivate(target.toString())
+                || TemporaryDirectories.isNested(target, targets));
     Map<Path, StagedSkeleton> skeletonByDirectory = new TreeMap<>();
-    for (MountPoints.Skeleton skeleton : mountPoints.prepareTargets(targets)) {
-      Path stagedSkeleton = SANDBOX_ROOT.resolve(".skeleton-" + skeletonByDirectory.size());
-      table.addBindMount(skeleton.hostDirectory(), table.addDirectory(stagedSkeleton));
+    for (MountPoints.Skeleton skeleton : mountPoints.prepareTargets(hostTargets)) {
+      String name = ".skeleton-" + skeletonByDirectory.size();
+      table.addBindMount(skeleton.hostDirectory(), table.addDirectory(stagedRoot.resolve(name)));
       skeletonByDirectory.put(
-          skeleton.replacedDirectory(), new StagedSkeleton(stagedSkeleton, skeleton.entries()));
+          skeleton.replacedDirectory(),
+          new StagedSkeleton(SANDBOX_ROOT.resolve(name), skeleton.entries()));
+      table.addHostDependency(skeleton.replacedDirectory());
+      hostTargets.removeIf(skeleton::providesMountPoint);
     }
+    hostTargets.forEach(table::addHostDependency);
     return skeletonByDirectory;
   }
 
-  private void hidePaths(MountTable table) throws IOException {
+  private void hidePaths(MountTable table, TemporaryDirectories temporary) throws IOException {
     // Children first, because a hidden directory has no mount points.
     Set<Path> realPaths = new TreeSet<>(Comparator.reverseOrder());
     for (Path path : hiddenPaths.listPaths()) {
@@ -138,24 +223,15 @@ final class MountPlanner implements AutoCloseable {
       }
     }
     for (Path path : realPaths) {
-      table.addHiddenPath(path, Files.isDirectory(path));
+      if (!temporary.hidesHostPath(path.toString())) {
+        table.addHiddenPath(path, Files.isDirectory(path));
+      }
     }
   }
 
-  /**
-   * Each JVM keeps a file that is named after its PID, and deletes those of the processes that it
-   * cannot see, which are all that run in other namespaces.
-   */
-  private static void isolateJvmStatistics(MountTable table) {
-    if (Files.isDirectory(JVM_STATISTICS_DIRECTORY, LinkOption.NOFOLLOW_LINKS)
-        || Files.notExists(JVM_STATISTICS_DIRECTORY, LinkOption.NOFOLLOW_LINKS)) {
-      table.addFileSystem("tmpfs", table.addDirectory(JVM_STATISTICS_DIRECTORY), "mode=755");
-    }
-  }
-
-  private static void attachOverlays(
+  private static void attachSources(
       MountTable table,
-      Map<Path, Path> overlayByTarget,
+      Map<Path, StagedSource> sourceByTarget,
       Map<Path, StagedSkeleton> skeletonByDirectory) {
     Path root =
         Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT))
@@ -175,10 +251,12 @@ final class MountPlanner implements AutoCloseable {
             skeleton, table.addDirectories(root.resolve(FILE_SYSTEM_ROOT.relativize(directory))));
       }
     }
-    overlayByTarget.forEach(
-        (target, overlay) ->
+    sourceByTarget.forEach(
+        (target, source) ->
             table.addBindMount(
-                overlay, table.addDirectories(root.resolve(FILE_SYSTEM_ROOT.relativize(target)))));
+                source.path(),
+                table.addMountPoint(
+                    root.resolve(FILE_SYSTEM_ROOT.relativize(target)), source.isDirectory())));
   }
 
   private String formatOverlayOptions(OverlayMount overlay) throws IOException {
@@ -231,7 +309,7 @@ final class MountPlanner implements AutoCloseable {
     return relativePath;
   }
 
-  private static void createSandboxRoot() throws IOException {
+  private static void createSandboxRootOnHost() throws IOException {
     if (Files.isDirectory(SANDBOX_ROOT, LinkOption.NOFOLLOW_LINKS)) {
       return;
     }
@@ -248,6 +326,6 @@ final class MountPlanner implements AutoCloseable {
 
   @Override
   public void close() {
-    sandboxRootLock.close();
+    dataDirectoryLock.close();
   }
 }

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 /**
  * Provides mount points for overlay targets that do not exist on this machine.
  *
- * <p>Below a writable directory such as {@code /tmp}, which must stay shared with the host, the
+ * <p>Below a writable directory such as {@code /var/tmp}, which must stay shared with the host, the
  * target is created on the host as an empty directory. A directory that the worker cannot write, or
  * that has a dangling link in the way, is replaced inside the sandbox by a {@link Skeleton}.
  */
@@ -34,7 +34,16 @@ final class MountPoints {
    * A directory with a mount point for every entry of {@code replacedDirectory} and for the targets
    * that are missing below it.
    */
-  record Skeleton(Path replacedDirectory, Path hostDirectory, Set<Entry> entries) {}
+  record Skeleton(Path replacedDirectory, Path hostDirectory, Set<Entry> entries) {
+    /**
+     * Returns whether {@code target} is in this directory, and not in one of the host's entries.
+     */
+    boolean providesMountPoint(Path target) {
+      return target.startsWith(replacedDirectory)
+          && entries.stream()
+              .noneMatch(entry -> target.startsWith(replacedDirectory.resolve(entry.name())));
+    }
+  }
 
   record Entry(Path name, Optional<Path> linkTarget, boolean isDirectory) {}
 
@@ -64,13 +73,11 @@ final class MountPoints {
     }
   }
 
-  /** Creates the missing mount points, and returns the skeletons that they need. */
+  /** Creates the missing mount points, which are not nested, and returns their skeletons. */
   synchronized Set<Skeleton> prepareTargets(Set<Path> targets) throws IOException {
     Map<Path, List<Path>> targetsByAncestor = new HashMap<>();
     for (Path target : targets) {
-      boolean nested =
-          targets.stream().anyMatch(other -> !other.equals(target) && target.startsWith(other));
-      if (nested || Files.exists(target)) {
+      if (Files.exists(target)) {
         continue;
       }
       Path ancestor = target;

@@ -10,6 +10,7 @@ import java.util.List;
 final class MountTable {
   private final Path baseDirectory;
   private final List<SpawnActions.Source> steps = new ArrayList<>();
+  private final List<Path> hostDependencies = new ArrayList<>();
 
   /** Relative paths in mount options resolve against {@code baseDirectory}. */
   MountTable(Path baseDirectory) {
@@ -30,6 +31,29 @@ final class MountTable {
     }
     addDirectories(parent);
     return addDirectory(directory);
+  }
+
+  /** Like {@link #addDirectories}, for a mount point of either type. */
+  Path addMountPoint(Path path, boolean isDirectory) {
+    if (isDirectory) {
+      return addDirectories(path);
+    }
+    addDirectories(path.resolveSibling(""));
+    steps.add(actions -> actions.tryCreateFile(path));
+    return path;
+  }
+
+  /** Records that the mounts are right only while {@code path} names the same file on the host. */
+  void addHostDependency(Path path) {
+    hostDependencies.add(path);
+  }
+
+  List<Path> getHostDependencies() {
+    return hostDependencies;
+  }
+
+  void addMountMove(Path source, Path target) {
+    steps.add(actions -> actions.moveMount(source, target));
   }
 
   /** Mounts a file system that has no backing device. */

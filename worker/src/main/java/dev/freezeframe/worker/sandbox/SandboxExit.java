@@ -20,6 +20,12 @@ public sealed interface SandboxExit {
   /** A part of the command's output could not be written to the log file. */
   record LogFailed(String message) implements SandboxExit {}
 
+  /**
+   * The host has deleted, renamed or replaced {@code path}, on which a mount depends, so the
+   * command may have used the wrong files.
+   */
+  record HostPathChanged(String path) implements SandboxExit {}
+
   /** The sandbox was killed, or never started, because the watchdog deadline had passed. */
   record KilledByWatchdog() implements SandboxExit {}
 

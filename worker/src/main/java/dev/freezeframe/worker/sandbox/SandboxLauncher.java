@@ -43,8 +43,8 @@ public interface SandboxLauncher extends AutoCloseable {
    * passed, the command does not run and the exit is {@link SandboxExit.KilledByWatchdog}.
    *
    * @param handler sees no call of an attached command
-   * @param exitListener called once, on the supervisor thread, when every process of the sandbox is
-   *     gone, which may be before this method returns; not called if this method throws
+   * @param exitListener called once, on a thread that it must not block, when every process of the
+   *     sandbox is gone, which may be before this method returns; not called if this method throws
    */
   Sandbox createSandbox(
       SandboxSpecification specification,

@@ -75,9 +75,7 @@ final class SandboxProbe {
         }
       }
     }
-    Path mountPoint = MountPlanner.SANDBOX_ROOT;
-    return isRefusal(failure)
-        || (Files.notExists(mountPoint) && !Files.isWritable(mountPoint.resolveSibling(".")));
+    return isRefusal(failure);
   }
 
   /** Returns a sandbox of two sleeping processes. */

@@ -23,6 +23,7 @@ import java.util.function.Predicate;
  * @param isScratchFile selects, by the path that the task sees, the files in {@code overlays} that
  *     are not saved
  * @param sendsMessages whether its processes can add to the result without changing a file
+ * @param temporaryDirectories applies only with namespaces
  */
 public record SandboxSpecification(
     String command,
@@ -35,7 +36,8 @@ public record SandboxSpecification(
     SchedulingPolicy policy,
     List<String> outputs,
     Predicate<Path> isScratchFile,
-    boolean sendsMessages) {
+    boolean sendsMessages,
+    TemporaryDirectories temporaryDirectories) {
   public SandboxSpecification {
     environment = Map.copyOf(environment);
     exposedDirectories = List.copyOf(exposedDirectories);
@@ -43,7 +45,7 @@ public record SandboxSpecification(
     outputs = List.copyOf(outputs);
   }
 
-  /** Describes a sandbox without scratch files and messages. */
+  /** Describes a sandbox without scratch files, messages and shared host paths. */
   public SandboxSpecification(
       String command,
       Map<String, String> environment,
@@ -65,7 +67,8 @@ public record SandboxSpecification(
         policy,
         outputs,
         _ -> false,
-        /* sendsMessages= */ false);
+        /* sendsMessages= */ false,
+        TemporaryDirectories.IN_MEMORY);
   }
 
   SandboxSpecification withCommand(String newCommand) {
@@ -80,6 +83,7 @@ public record SandboxSpecification(
         policy,
         outputs,
         isScratchFile,
-        sendsMessages);
+        sendsMessages,
+        temporaryDirectories);
   }
 }

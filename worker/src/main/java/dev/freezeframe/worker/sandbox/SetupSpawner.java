@@ -96,23 +96,34 @@ final class SetupSpawner implements AutoCloseable {
     return usesNamespaces() && userId != 0;
   }
 
-  /** Sets up a new sandbox, whose command joins the cgroup of {@code cgroupProcessList}, if any. */
+  /** Returns nothing without namespaces. */
+  Optional<MountTable> planMounts(SandboxSpecification specification) throws IOException {
+    return mountPlanner.isPresent()
+        ? Optional.of(mountPlanner.get().planMounts(specification))
+        : Optional.empty();
+  }
+
+  /**
+   * Sets up a new sandbox, whose command joins the cgroup of {@code cgroupProcessList}, if any.
+   *
+   * @param mounts the result of {@link #planMounts}
+   */
   SandboxSetup createSandbox(
       SandboxSpecification specification,
+      Optional<MountTable> mounts,
       StandardStreams streams,
       long tag,
       Optional<Path> cgroupProcessList,
       Optional<HandlerThreads.Connection> handler)
       throws IOException {
-    if (mountPlanner.isEmpty()) {
+    if (mounts.isEmpty()) {
       var entry = new NamespaceEntry(nullDevice, nullDevice, _ -> {}, Optional.empty());
       return startSetup(entry, specification, streams, tag, cgroupProcessList, handler);
     }
-    MountTable mounts = mountPlanner.get().planMounts(specification);
     Descriptor pidRangeLock = PidRanges.openLock();
     // The actions are recorded on the sandbox's new parent thread, as the allocation requires.
     SpawnActions.Source init =
-        actions -> runInit(actions, mounts, pidRanges.allocateRange(pidRangeLock));
+        actions -> runInit(actions, mounts.get(), pidRanges.allocateRange(pidRangeLock));
     var entry =
         new NamespaceEntry(
             livenessPipe.readEnd(), pidRangeLock, this::createNamespaces, Optional.of(init));

@@ -184,6 +184,7 @@ class SandboxSetupTest {
         SandboxSetup setup =
             spawner.createSandbox(
                 specification,
+                Optional.empty(),
                 new StandardStreams(output, output, output),
                 tag,
                 Optional.empty(),
