@@ -130,7 +130,7 @@ class ActionCacheTest {
     assertThat(lookUp().hasCachedResult()).isTrue();
 
     searchPathHash = 2;
-    assertThat(explainMiss()).endsWith("worker a has another PATH");
+    assertThat(explainMiss()).endsWith("worker a has another PATH or sandbox version");
   }
 
   @Test

@@ -66,6 +66,7 @@ record NinjaProject(TestCluster cluster, Path directory) {
         List.of(),
         Map.of(),
         Map.of(),
+        List.of(),
         false,
         Optional.empty(),
         0,

@@ -31,6 +31,7 @@ public final class LauncherFixture implements AutoCloseable {
   final SandboxLauncher launcher;
   private final Optional<Path> cgroup;
   SchedulingPolicy policy = SchedulingPolicy.IDLE;
+  TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
 
   public LauncherFixture(Path directory, LauncherKind kind) throws IOException {
     dataDirectory =
@@ -125,7 +126,10 @@ public final class LauncherFixture implements AutoCloseable {
             overlays,
             taskDirectory,
             policy,
-            List.of("output"));
+            List.of("output"),
+            _ -> false,
+            /* sendsMessages= */ false,
+            temporaryDirectories);
     Sandbox sandbox = launcher.createSandbox(specification, handler, exit::complete);
     sandbox.thaw();
     return new TestTask(sandbox, directory, exit);

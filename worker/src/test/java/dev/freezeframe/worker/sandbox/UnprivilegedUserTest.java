@@ -63,7 +63,7 @@ class UnprivilegedUserTest {
         "sandbox.DisturbanceTest",
         "sandbox.InterruptedCallTest",
         "sandbox.WatchdogTest",
-        "sandbox.SandboxTest",
+        "sandbox.SandboxTest,sandbox.HostIsolationTest",
         "sandbox.BackgroundProcessTest",
         // Some test must pass, and without namespaces all of SystemCallHandlerTest is skipped.
         "sandbox.SystemCallHandlerTest,sandbox.OrphanedGroupTest",
