@@ -28,3 +28,12 @@ What remains inexact is in the [manual](../docs/internals/task-processes.md#pids
 Launch to exit of `true`, p50 of 1,000 in alternating runs on a shared machine: 3.8, 4.5 and 3.8 ms before, and 4.6, 4.5 and 4.8 ms after. That
 includes resetting the JVM's signal handlers and the [check for background processes](background-processes.md). The parts were not timed
 separately.
+
+## With a private /tmp
+
+Each attempt now has [its own `/tmp` and `/dev/shm`](private-sandbox.md), so an overrun matters only for other shared directories and for abstract
+sockets. It remains the known issue `overrun-pid-range-shares-file-name`. These ways to close it were rejected by reasoning, and not built:
+
+- A namespace's own `pid_max`, from Linux 6.14, ends a range, but the counter then wraps to 300 and passes through every lower range.
+- Failing or repeating a task that has overrun its range refuses large `configure` scripts and nested builds on a busy machine, nearly always without a collision.
+- Moving the counter needs a process in the namespace and a sample of the counter, and a task can fork past its neighbor between two samples.

@@ -73,6 +73,7 @@ public record BuildOptions(
    * paths.
    */
   public String createTaskKey() {
+    // No key of the first three releases is equal, whose sandboxes could spoil an output.
     return Stream.of(environment, labels, Map.of("host paths", String.join("\0", hostPaths)))
         .flatMap(
             values ->

@@ -52,6 +52,7 @@ class InvalidWorkflowTest {
           c: {run: x, resources: {pool: link}}   | unknown pool "link"
           c: {run: x, env: {A=B: 1}}             | environment variable "A=B"
           c: {run: x, env: {log.level: 1}}       | environment variable "log.level"
+          c: {run: x, host_paths: [tmp/sdk]}     | the host path "tmp/sdk" is not absolute
           c: {run: x]                            | invalid YAML
           """)
   void namesFileLineAndCause(String task, String cause) throws IOException {

@@ -3,6 +3,8 @@ package dev.freezeframe.integration;
 import static dev.freezeframe.fixture.Polling.waitForValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
@@ -121,6 +123,26 @@ class PrivateSandboxIT {
     run.waitUntilSucceeded();
     assertThat(probe.readLines("versions")).last().isEqualTo("old");
     assertThat(probe.listStartedAttempts("out")).containsExactly(1, 2);
+  }
+
+  /** Setting the counter, which only root may do, stands for as many forks. */
+  @Test
+  @KnownIssue("overrun-pid-range-shares-file-name")
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void taskThatOutgrowsItsPidRangeGetsNoPidOfAnother() {
+    workflow.addTask("first", probe.createCommand("echo $$ >$PROBE/pids; wait_for_gate end"));
+    workflow.addTask(
+        "second",
+        probe.createCommand(
+            """
+            until [ -s $PROBE/pids ]; do sleep 0.05; done
+            echo $(($(cat $PROBE/pids) - 1)) >/proc/sys/kernel/ns_last_pid
+            sh -c 'echo $$ >>$PROBE/pids'; touch $PROBE/end.gate
+            """));
+
+    workflow.submit().waitUntilSucceeded();
+
+    assertThat(probe.readLines("pids")).hasSize(2).doesNotHaveDuplicates();
   }
 
   private void createCheckout(NinjaProject project, String version) throws IOException {
