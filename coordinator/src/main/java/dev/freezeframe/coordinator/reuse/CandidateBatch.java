@@ -80,6 +80,8 @@ final class CandidateBatch {
     Bundle bundle = candidate.result.getSaved().getBundle();
     if (candidate.result.getPurity().hasObjection()) {
       candidate.markRejected(candidate.result.getPurity().getObjection());
+    } else if (!candidate.result.getPurity().getHadWatchedMounts()) {
+      candidate.markRejected("it ran in the sandbox of an earlier release");
     } else if (bundle.getEntriesCount() + bundle.getBlobsCount() > 0) {
       candidate.holders =
           hostComparer.selectMachines(
@@ -197,7 +199,7 @@ final class CandidateBatch {
   private void compareHost(Candidate candidate, WorkerAddress host, HostAnswer answer) {
     if (!getPlan(candidate).containsEnvironment("PATH")
         && answer.searchPathHash() != candidate.result.getPurity().getSearchPathHash()) {
-      candidate.markRejected("worker " + host.getWorker() + " has another PATH or sandbox version");
+      candidate.markRejected("worker " + host.getWorker() + " has another PATH");
     } else if (!answer.differences().isEmpty()) {
       for (Observation recorded : candidate.hostObservations) {
         Observation actual = answer.differences().get(recorded);

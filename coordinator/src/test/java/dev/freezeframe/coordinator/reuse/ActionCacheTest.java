@@ -130,7 +130,29 @@ class ActionCacheTest {
     assertThat(lookUp().hasCachedResult()).isTrue();
 
     searchPathHash = 2;
-    assertThat(explainMiss()).endsWith("worker a has another PATH or sandbox version");
+    assertThat(explainMiss()).endsWith("worker a has another PATH");
+  }
+
+  @Test
+  void resultOfAnEarlierSandboxIsAMissEvenWithAFixedPath() throws Exception {
+    task.putEnvironment("PATH", "/usr/bin");
+    addResult(
+        "1",
+        source ->
+            source
+                .getCurrentBuilder()
+                .getResultBuilder()
+                .getPurityBuilder()
+                .clearHadWatchedMounts());
+
+    assertThat(explainMiss()).endsWith("it ran in the sandbox of an earlier release");
+  }
+
+  @Test
+  void otherHostPathsAreAMiss() throws Exception {
+    task.addHostPaths("/tmp/sdk");
+
+    assertThat(explainMiss()).isEmpty();
   }
 
   @Test
@@ -211,7 +233,7 @@ class ActionCacheTest {
   private void addResult(String header, Consumer<TaskState.Builder> modify) throws IOException {
     TaskState.Builder source = TaskStates.NEW_TASK.toBuilder().setPhase(TaskState.Phase.SUCCEEDED);
     AttemptResult.Builder result = source.getCurrentBuilder().getResultBuilder();
-    result.getPurityBuilder().setSearchPathHash(1);
+    result.getPurityBuilder().setSearchPathHash(1).setHadWatchedMounts(true);
     result
         .getSavedBuilder()
         .addHolders(Incarnation.newBuilder().setWorker("a"))

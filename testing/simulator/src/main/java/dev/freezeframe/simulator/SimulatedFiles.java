@@ -108,7 +108,7 @@ final class SimulatedFiles {
       result.setObservations(
           storeObservations(attempt.history.readFiles, graph.hasSharedWorkspace()));
       if (graph.getTask(attempt.id.getTask()).getCacheable()) {
-        result.getPurityBuilder();
+        result.getPurityBuilder().setHadWatchedMounts(true);
         resultsByOutputs
             .computeIfAbsent(List.copyOf(bundle.getEntriesList()), _ -> new LinkedHashMap<>())
             .put(attempt.id, result.getObservations());

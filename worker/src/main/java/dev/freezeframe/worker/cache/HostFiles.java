@@ -13,12 +13,8 @@ import java.util.List;
 
 /** What this worker's machine contributes to a task: its files, and where programs are found. */
 public final class HostFiles {
-  /** Raised if a defect of the sandbox may have spoiled results, so that no run reuses them. */
-  private static final int SANDBOX_VERSION = 2;
-
   static final long SEARCH_PATH_HASH =
-      Digests.computeDigest(
-              ByteString.copyFromUtf8(SANDBOX_VERSION + "\0" + LocalTools.DEFAULT_SEARCH_PATH))
+      Digests.computeDigest(ByteString.copyFromUtf8(LocalTools.DEFAULT_SEARCH_PATH))
           .getSha256()
           .asReadOnlyByteBuffer()
           .getLong();

@@ -29,7 +29,8 @@ public final class ResultPurity {
         specification.hasOverlay()
             ? recorder.get().findImpurity().or(() -> inspectOutputs(result, store))
             : Optional.empty();
-    Purity.Builder purity = Purity.newBuilder().setSearchPathHash(HostFiles.SEARCH_PATH_HASH);
+    Purity.Builder purity =
+        Purity.newBuilder().setHadWatchedMounts(true).setSearchPathHash(HostFiles.SEARCH_PATH_HASH);
     objection.or(() -> inspectTermination(result.getTermination())).ifPresent(purity::setObjection);
     return result.toBuilder().setPurity(purity).build();
   }
