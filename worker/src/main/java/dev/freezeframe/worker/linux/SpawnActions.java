@@ -203,19 +203,28 @@ public final class SpawnActions {
         .address();
   }
 
-  /** Makes the directory or file {@code target} appear empty, unless it has been deleted. */
-  public void hidePath(Path target, boolean isDirectory) throws IOException {
+  public void setMode(Path path, int mode) throws IOException {
+    addCall(
+        "set the mode of " + path,
+        SystemCall.FCHMODAT,
+        Descriptor.AT_FDCWD,
+        allocateString(path.toString()),
+        mode);
+  }
+
+  /** Mounts {@code replacement} on {@code target}, unless that has been deleted. */
+  public void hidePath(Path target, Path replacement) throws IOException {
     chain.addCheckedCall(
         "hide " + target,
         /* returnsOnSuccess= */ true,
         ErrnoException.ENOENT,
         SystemCall.FUNCTION,
         SystemCall.MOUNT.prependNumber(
-            allocateString(isDirectory ? "freezeframe" : "/dev/null"),
+            allocateString(replacement.toString()),
             allocateString(target.toString()),
-            allocateString(isDirectory ? "tmpfs" : ""),
-            isDirectory ? 0 : MS_BIND,
-            isDirectory ? allocateString("mode=755,size=64k") : 0));
+            0,
+            MS_BIND,
+            0));
   }
 
   /** Changes the root directory of every process in the mount namespace. */

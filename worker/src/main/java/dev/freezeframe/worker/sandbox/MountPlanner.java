@@ -46,7 +46,8 @@ final class MountPlanner implements AutoCloseable {
   /** Where the private {@code /tmp} is assembled. No source of a mount can be below it. */
   private static final Path STAGING_DIRECTORY = PROCFS;
 
-  private static final String TEMPORARY_DIRECTORY_OPTIONS = "mode=1777";
+  private static final Path NULL_DEVICE = Path.of("/dev/null");
+  private static final int TEMPORARY_DIRECTORY_MODE = 01777;
   private static final Pattern OVERLAY_SEPARATORS = Pattern.compile("[,:\"\\\\]");
   private static final int MAX_OPTION_BYTES = 4095;
 
@@ -92,7 +93,7 @@ final class MountPlanner implements AutoCloseable {
     Map<Path, StagedSkeleton> skeletonByDirectory =
         stageSkeletons(table, stagedRoot, overlayTargets, temporary);
     // This comes first, so that a shared directory keeps its hidden paths hidden.
-    hidePaths(table, temporary);
+    hidePaths(table, stagedRoot, temporary);
     for (Path path : temporary.sharedPaths()) {
       // The task's own files take precedence, and the host's directories are not covered.
       if (overlayTargets.stream().noneMatch(path::startsWith)
@@ -121,9 +122,12 @@ final class MountPlanner implements AutoCloseable {
     } else if (temporary.hostDirectory().isPresent()) {
       table.addBindMount(temporary.hostDirectory().get(), STAGING_DIRECTORY);
     } else {
-      table.addFileSystem("tmpfs", STAGING_DIRECTORY, TEMPORARY_DIRECTORY_OPTIONS);
+      table.addFileSystem(
+          "tmpfs", STAGING_DIRECTORY, "mode=%o".formatted(TEMPORARY_DIRECTORY_MODE));
     }
-    table.addFileSystem("tmpfs", table.addDirectory(stagedRoot), "mode=755,size=64k");
+    // It also holds /dev/shm and the hidden directories, since a tmpfs costs more than a bind
+    // mount.
+    table.addFileSystem("tmpfs", table.addDirectory(stagedRoot), "mode=755");
     return stagedRoot;
   }
 
@@ -133,7 +137,9 @@ final class MountPlanner implements AutoCloseable {
       table.addHostDependency(TMP);
     }
     if (hasSharedMemoryDirectory && temporary.isPrivate(SHARED_MEMORY.toString())) {
-      table.addFileSystem("tmpfs", SHARED_MEMORY, TEMPORARY_DIRECTORY_OPTIONS);
+      Path directory = table.addDirectory(SANDBOX_ROOT.resolve(".shm"));
+      table.addModeChange(directory, TEMPORARY_DIRECTORY_MODE);
+      table.addBindMount(directory, SHARED_MEMORY);
       table.addHostDependency(SHARED_MEMORY);
     }
   }
@@ -211,7 +217,8 @@ final class MountPlanner implements AutoCloseable {
     return skeletonByDirectory;
   }
 
-  private void hidePaths(MountTable table, TemporaryDirectories temporary) throws IOException {
+  private void hidePaths(MountTable table, Path stagedRoot, TemporaryDirectories temporary)
+      throws IOException {
     // Children first, because a hidden directory has no mount points.
     Set<Path> realPaths = new TreeSet<>(Comparator.reverseOrder());
     for (Path path : hiddenPaths.listPaths()) {
@@ -222,10 +229,14 @@ final class MountPlanner implements AutoCloseable {
         realPaths.add(path.toAbsolutePath());
       }
     }
+    realPaths.removeIf(path -> temporary.hidesHostPath(path.toString()));
+    int index = 0;
     for (Path path : realPaths) {
-      if (!temporary.hidesHostPath(path.toString())) {
-        table.addHiddenPath(path, Files.isDirectory(path));
-      }
+      table.addHiddenPath(
+          path,
+          Files.isDirectory(path)
+              ? table.addDirectory(stagedRoot.resolve(".empty-" + index++))
+              : NULL_DEVICE);
     }
   }
 

@@ -61,8 +61,12 @@ final class MountTable {
     steps.add(actions -> actions.mountFileSystem(type, target, 0, options));
   }
 
-  void addHiddenPath(Path target, boolean isDirectory) {
-    steps.add(actions -> actions.hidePath(target, isDirectory));
+  void addModeChange(Path path, int mode) {
+    steps.add(actions -> actions.setMode(path, mode));
+  }
+
+  void addHiddenPath(Path target, Path replacement) {
+    steps.add(actions -> actions.hidePath(target, replacement));
   }
 
   void addProcfs(Path target) {
