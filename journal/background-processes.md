@@ -64,3 +64,11 @@ until its timers are spent would narrow that further, and was not tried.
 
 `sccache` is exempt from the wait by name, because each compile starts its own and would take at least 5 s longer. No real `sccache`, Gradle or
 `gpg-agent` was run for this change; the tests use Python programs that call `setsid` and `chdir`.
+
+## Servers that cannot wake
+
+That rule also failed a server that waits in `accept` without a timeout, where the failure protects nothing. If no thread of the task has a timeout, no process has a
+timer or a connection to the outside, and no thread has run while they were inspected, only a new client can wake them. They are now killed at once.
+
+The kernel does not show an `alarm`, so a handler of SIGALRM counts as a timer. An alarm without a handler kills the server, and what its parent would write after that
+is lost. Reading the timer needs a system call injected with ptrace, which was not built. A server that polls, as Python's `serve_forever` does, still needs the `trap`.

@@ -1,7 +1,11 @@
 package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.disturbance.ThreadWait.Timeout;
+import dev.freezeframe.worker.linux.BlockingCall;
 import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.SocketProperties;
+import dev.freezeframe.worker.linux.ThreadStatus;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +15,8 @@ import java.util.regex.Pattern;
 /** What can wake a process whose threads all sleep. The process need not be stopped. */
 public final class IdleProcess {
   private static final Pattern EPOLL_ENTRY = Pattern.compile("(?m)^tfd: +(\\d+) ");
+
+  private static final int SIGALRM = 14;
 
   private final StoppedProcess process;
   private final WaitDecoder decoder;
@@ -37,6 +43,41 @@ public final class IdleProcess {
     return process.listDescriptors("socket:").stream()
         .filter(number -> sockets.contains(Path.of(process.readDescriptorTarget(number))))
         .anyMatch(number -> isInEpollSet(number) || decoder.mayWaitOnDescriptor(number));
+  }
+
+  /**
+   * Returns whether no thread has a timeout and the process has no timer. The kernel does not show
+   * that of {@code alarm}, so a process that can receive SIGALRM counts as having one.
+   */
+  public boolean isBlockedWithoutTimer() {
+    var status = new ThreadStatus(process.readText("status"));
+    return process.getWaits().stream()
+            .allMatch(
+                wait ->
+                    wait.kind() == ThreadWait.Kind.BLOCKED
+                        && !wait.callName().equals(BlockingCall.RT_SIGTIMEDWAIT.getName()))
+        && !status.hasSignal("SigCgt", SIGALRM)
+        && !status.hasSignal("SigBlk", SIGALRM)
+        && process.readText("timers").isEmpty()
+        && process.listDescriptors("anon_inode:[timerfd]").isEmpty()
+        && process.listDescriptors("anon_inode:[io_uring]").isEmpty();
+  }
+
+  /** Returns whether a socket other than {@code serverSockets} may lead outside {@code pids}. */
+  public boolean mayHaveOutsidePeer(Set<Path> serverSockets, List<Integer> pids) {
+    try {
+      for (int number : process.listDescriptors("socket:")) {
+        if (!serverSockets.contains(Path.of(process.readDescriptorTarget(number)))) {
+          SocketProperties socket = process.readSocket(number);
+          if (socket.networkConnection() || !pids.contains(socket.peerPid())) {
+            return true;
+          }
+        }
+      }
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   private boolean isInEpollSet(int descriptorNumber) {

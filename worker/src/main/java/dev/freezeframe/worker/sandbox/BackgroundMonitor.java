@@ -118,8 +118,8 @@ final class BackgroundMonitor {
   }
 
   /**
-   * A job can open an output later, so its descriptors do not show that it has finished. Only idle
-   * daemons may be killed without failing the task, and only after the timeouts of at most {@link
+   * A job can open an output later, so its descriptors do not show that it has finished. Only {@link
+   * BlockedServers} and idle daemons may be killed without failing the task, the latter only after the timeouts of at most {@link
    * #JOB_TIMEOUT} that were pending when they became idle have expired.
    */
   private SandboxExit waitForRemainingJobs() throws IOException, InterruptedException {
@@ -131,7 +131,13 @@ final class BackgroundMonitor {
     ProcessUsage previousUsage = ProcessUsage.readUsage(listPids());
     boolean hasAwaitedTimeouts = false;
     Duration period = GRACE_PERIOD;
-    while (!waitUntil(() -> sandbox.listRootPids().isEmpty(), executionTime.plus(period))) {
+    while (true) {
+      if (waitUntil(
+          () -> sandbox.listRootPids().isEmpty() || areServersBlocked(),
+          executionTime.plus(period))) {
+        logRemainingProcesses();
+        break;
+      }
       String processes = describeProcesses(listPids());
       ProcessUsage usage = ProcessUsage.readUsage(listPids());
       List<Integer> rootPids = sandbox.listRootPids();
@@ -167,7 +173,7 @@ final class BackgroundMonitor {
         // A server that is busy at the next inspection gets a further grace period.
         deadline = deadline.plus(period).plus(GRACE_PERIOD);
       } else if (areIdleServers) {
-        files.log().appendNotice("ending the background processes " + processes);
+        logRemainingProcesses();
         break;
       }
       if (executionTime.compareTo(deadline) >= 0) {
@@ -183,16 +189,27 @@ final class BackgroundMonitor {
    * which every compile starts one for itself, and which has written its outputs when it replies.
    */
   private SandboxExit waitForBuildJobs() throws IOException, InterruptedException {
-    if (!waitUntil(this::areJobsFinished, executionTime.plus(JOB_TIMEOUT))) {
+    if (!waitUntil(() -> areJobsFinished() || areServersBlocked(), executionTime.plus(JOB_TIMEOUT))) {
       return describeJobTimeout(describeProcesses(listPids()));
     }
     if (sandbox.listRootPids().stream().anyMatch(this::mayWriteAfterTimeout)) {
       return waitForRemainingJobs();
     }
-    if (!sandbox.listRootPids().isEmpty()) {
-      files.log().appendNotice("ending the background processes " + describeProcesses(listPids()));
-    }
+    logRemainingProcesses();
     return shellExit;
+  }
+
+  /** A UDP client gets one grace period to receive its reply. */
+  private boolean areServersBlocked() {
+    return BlockedServers.areAllBlocked(
+        this::listPids, /* acceptsUdp= */ executionTime.compareTo(GRACE_PERIOD) >= 0);
+  }
+
+  private void logRemainingProcesses() {
+    List<Integer> pids = listPids();
+    if (!pids.isEmpty()) {
+      files.log().appendNotice("ending the background processes " + describeProcesses(pids));
+    }
   }
 
   private boolean mayWriteAfterTimeout(int pid) {
@@ -210,8 +227,8 @@ final class BackgroundMonitor {
   private static SandboxExit describeJobTimeout(String processes) {
     return new SandboxExit.OutputIncomplete(
         ("the results may be incomplete, because the background processes %s still run %d s"
-                + " after the command has exited; wait for them, or end each of them, as with"
-                + " \"job & trap 'kill $!' EXIT\"")
+                + " after the command has exited; wait for them, or end each of them by adding"
+                + " \"trap 'kill $!' EXIT;\" after its \"&\"")
             .formatted(processes, JOB_TIMEOUT.toSeconds()));
   }
 

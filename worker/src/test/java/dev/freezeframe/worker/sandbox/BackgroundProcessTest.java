@@ -4,6 +4,9 @@ import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -162,6 +165,7 @@ class BackgroundProcessTest {
     String server =
         "python3 -c 'import socket; server = socket.create_server((\"127.0.0.1\", 0));"
             + " server.accept()'";
+    String timedServer = server.replace("server.accept()", "server.settimeout(600); server.accept()");
     try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
       List<TestTask> servers = new ArrayList<>();
       for (String job :
@@ -188,9 +192,9 @@ class BackgroundProcessTest {
               "( (sleep 600; echo) | (read line; echo >output))",
               "sleep 600 2>&- | (read line; echo >output)",
               "(" + DAEMON + server + " & sleep 600; echo >output)",
-              server + " 600",
-              "setsid " + server + " 600",
-              "env --chdir=/ " + server + " 600",
+              timedServer,
+              "setsid " + timedServer,
+              "env --chdir=/ " + timedServer,
               "python3 -c 'import time; time.sleep(600)'")) {
         unfinishedJobs.add(fixture.launchTask(job + " >/dev/null 2>&1 &"));
       }
@@ -202,9 +206,73 @@ class BackgroundProcessTest {
         assertThat(task.exit().get(5, TimeUnit.MINUTES))
             .isInstanceOf(SandboxExit.OutputIncomplete.class)
             .asString()
-            .contains("600", "still run 30 s after");
+            .contains("600", "still run 30 s after", "trap 'kill $!' EXIT");
       }
     }
+  }
+
+  @Test
+  void killsAServerThatOnlyAClientCanWake() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      String server = createServerCommand("tcp.accept()");
+      List<TestTask> tasks = new ArrayList<>(List.of(launchInOverlay(fixture, server + " &")));
+      for (String job :
+          List.of(
+              server,
+              "(%s; true) >&- 2>&-".formatted(server),
+              createServerCommand("threading.Thread(target=tcp.accept).start()"),
+              createServerCommand("pair = socket.socketpair(); select.select([tcp], [], [])"),
+              createServerCommand(
+                  "udp = socket.socket(type=socket.SOCK_DGRAM); udp.bind(address); udp.recv(1)"))) {
+        tasks.add(fixture.launchTask(job + " &"));
+      }
+
+      for (TestTask task : tasks) {
+        assertThat(task.waitForOutput()).contains("ending the background processes");
+      }
+    }
+  }
+
+  @Test
+  void waitsForABlockedServerThatSomethingElseWakes() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL);
+        var outsideServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      List<TestTask> tasks = new ArrayList<>();
+      for (String statements :
+          List.of(
+              "signal.signal(signal.SIGALRM, lambda *_: sys.exit()); signal.alarm(2); tcp.accept()",
+              "tcp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack(\"ll\", 2, 0));"
+                  + " tcp.accept()",
+              "libc = ctypes.CDLL(None); timer = libc.timerfd_create(1, 0);"
+                  + " libc.timerfd_settime(timer, 0, struct.pack(\"4l\", 0, 0, 2, 0), None);"
+                  + " select.select([tcp, timer], [], [])",
+              "threading.Thread(target=tcp.accept, daemon=True).start(); time.sleep(2)",
+              "select.select([tcp, os.popen(\"sleep 2\")], [], [])",
+              "select.select([tcp, socket.create_connection((\"127.0.0.1\", %d))], [], [])"
+                  .formatted(outsideServer.getLocalPort()))) {
+        tasks.add(fixture.launchTask(createServerCommand(statements) + " &"));
+      }
+
+      Socket connection = outsideServer.accept();
+      for (TestTask task : tasks) {
+        if (task.equals(tasks.getLast())) {
+          connection.close();
+        }
+        task.waitForOutput();
+        assertThat(task.directory().resolve("output")).hasContent("complete");
+      }
+    }
+  }
+
+  /** The process has the listening socket {@code tcp}, and writes the output at its exit. */
+  private static String createServerCommand(String statements) {
+    return """
+        python3 -c 'import atexit, ctypes, os, select, signal, socket, struct, sys, threading, time
+        atexit.register(lambda: open("output", "w").write("complete"))
+        address = ("127.0.0.1", 0)
+        tcp = socket.create_server(address)
+        %s' >/dev/null 2>&1"""
+        .formatted(statements);
   }
 
   /** The cases run concurrently, because a job that never ends takes the whole timeout. */
