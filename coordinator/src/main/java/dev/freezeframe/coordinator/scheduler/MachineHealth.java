@@ -46,7 +46,7 @@ final class MachineHealth {
       for (WorkerId failedWorker : EarlierAttempts.listFailedWorkers(state)) {
         failingMachines.recordRefutedFailure(workers.getMachine(failedWorker));
       }
-    } else if (termination.getWorkerFailed()) {
+    } else if (termination.getWorkerFailed() && !termination.getHostChanged()) {
       failingMachines.recordWorkerFailure(machine);
       // Without a delay, a brief fault would use up the task's retries.
       long backoffMs =

@@ -123,6 +123,7 @@ class PrivateSandboxIT {
     run.waitUntilSucceeded();
     assertThat(probe.readLines("versions")).last().isEqualTo("old");
     assertThat(probe.listStartedAttempts("out")).containsExactly(1, 2);
+    assertThat(cluster.getCli().run("nodes").expectSuccess().stdout()).doesNotContain("avoided");
   }
 
   /** Setting the counter, which only root may do, stands for as many forks. */

@@ -36,12 +36,16 @@ final class Terminations {
                   Termination.Cause.BAD_OUTPUT,
                   "the results may be incomplete, because the command left the server "
                       + servers
-                      + " running; end it, as with \"server & trap 'kill $!' EXIT\", or redirect its standard output and standard error")
+                      + " running; end it, as with \"server & trap 'kill $!' EXIT\"")
               : Termination.newBuilder().setExitCode(0).build();
       case SandboxExit.LogFailed(String message) -> createWorkerFailure(message);
       case SandboxExit.HostPathChanged(String path) ->
           createWorkerFailure(
-              path + " was deleted, renamed or replaced on the worker's host while the task ran");
+                  path
+                      + " was deleted, renamed or replaced on the worker's host while the task ran")
+              .toBuilder()
+              .setHostChanged(true)
+              .build();
       case SandboxExit.KilledByWatchdog() ->
           createFailure(Termination.Cause.LOST, "killed because the worker's lease had expired");
       case SandboxExit.SetupFailed(String message) ->

@@ -172,6 +172,16 @@ public final class SpawnActions {
     addMountCall("move a mount to " + target, source.toString(), target, "", MS_MOVE, "");
   }
 
+  /** Ignores a failure, since {@code link} can remain from an earlier sandbox of the attempt. */
+  public void tryCreateLink(Path link, Path target) throws IOException {
+    chain.addUncheckedCall(
+        SystemCall.FUNCTION,
+        SystemCall.SYMLINKAT.prependNumber(
+            allocateString(target.toString()),
+            Descriptor.AT_FDCWD,
+            allocateString(link.toString())));
+  }
+
   /** Ignores a failure, which the action that needs {@code file} reports. */
   public void tryCreateFile(Path file) throws IOException {
     chain.addUncheckedCall(

@@ -118,9 +118,10 @@ final class BackgroundMonitor {
   }
 
   /**
-   * A job can open an output later, so its descriptors do not show that it has finished. Only {@link
-   * BlockedServers} and idle daemons may be killed without failing the task, the latter only after the timeouts of at most {@link
-   * #JOB_TIMEOUT} that were pending when they became idle have expired.
+   * A job can open an output later, so its descriptors do not show that it has finished. Only
+   * {@link BlockedServers} and idle daemons may be killed without failing the task, the latter only
+   * after the timeouts of at most {@link #JOB_TIMEOUT} that were pending when they became idle have
+   * expired.
    */
   private SandboxExit waitForRemainingJobs() throws IOException, InterruptedException {
     if (sandbox.listRootPids().isEmpty()) {
@@ -189,7 +190,8 @@ final class BackgroundMonitor {
    * which every compile starts one for itself, and which has written its outputs when it replies.
    */
   private SandboxExit waitForBuildJobs() throws IOException, InterruptedException {
-    if (!waitUntil(() -> areJobsFinished() || areServersBlocked(), executionTime.plus(JOB_TIMEOUT))) {
+    if (!waitUntil(
+        () -> areJobsFinished() || areServersBlocked(), executionTime.plus(JOB_TIMEOUT))) {
       return describeJobTimeout(describeProcesses(listPids()));
     }
     if (sandbox.listRootPids().stream().anyMatch(this::mayWriteAfterTimeout)) {

@@ -41,7 +41,7 @@ final class HostPathMonitor implements AutoCloseable {
   private static final Path ROOT = Path.of("/");
 
   /** The limit of the kernel, which ends a cycle of symbolic links. */
-  private static final int MAX_LINK_DEPTH = 40;
+  static final int MAX_LINK_DEPTH = 40;
 
   /** A directory entry as it was before the sandbox's setup. */
   private record Snapshot(
@@ -55,7 +55,17 @@ final class HostPathMonitor implements AutoCloseable {
 
   private final AtomicInteger overflowCount = new AtomicInteger();
 
-  HostPathMonitor(boolean usesInotify) throws ErrnoException {
+  private final Set<Path> commonPaths;
+
+  /** Guarded by this monitor. Each watch stays registered, which shows whether it is current. */
+  private final Map<Path, Watch> watchByCommonPath = new HashMap<>();
+
+  /**
+   * @param commonPaths the paths of almost every sandbox, which are looked up again only after a
+   *     change. No file system may be mounted on their ancestors later.
+   */
+  HostPathMonitor(boolean usesInotify, Set<Path> commonPaths) throws ErrnoException {
+    this.commonPaths = commonPaths;
     loop = new EventLoop("host-paths", /* favored= */ false);
     events = usesInotify ? tryCreateEvents() : Optional.empty();
     events.ifPresent(
@@ -69,18 +79,43 @@ final class HostPathMonitor implements AutoCloseable {
     readEvents();
     var watch = new Watch();
     for (Path path : paths) {
-      try {
-        watch.addLookup(FileStatus.readStatus(ROOT), path, /* linkDepth= */ 0);
-      } catch (IOException _) {
-        watch.changedPath.complete(path);
+      if (!commonPaths.contains(path)) {
+        watch.addPath(path);
+      } else if (!tryShareLookup(path, watch)) {
+        watch.addPath(path);
+        renewCommonWatch(path);
       }
     }
     return watch;
   }
 
+  private synchronized boolean tryShareLookup(Path path, Watch watch) {
+    Watch common = watchByCommonPath.get(path);
+    if (common == null || common.changedPath.isDone() || !common.hasAllEvents()) {
+      return false;
+    }
+    for (Snapshot snapshot : common.snapshots) {
+      watch.registerEntry(snapshot.watchedEntry().orElseThrow(), snapshot.file().path());
+    }
+    watch.sharedSnapshots.addAll(common.snapshots);
+    return true;
+  }
+
+  private void renewCommonWatch(Path path) {
+    var common = new Watch();
+    common.addPath(path);
+    synchronized (this) {
+      Optional.ofNullable(watchByCommonPath.put(path, common)).ifPresent(Watch::cancel);
+    }
+  }
+
   /** The paths of one sandbox. */
   final class Watch {
     private final List<Snapshot> snapshots = new ArrayList<>();
+
+    /** Those of common paths, which are compared only if events have been lost. */
+    private final List<Snapshot> sharedSnapshots = new ArrayList<>();
+
     private final Set<EntryEvents.Entry> watchedEntries = new HashSet<>();
     private final int initialOverflowCount = overflowCount.get();
     private final CompletableFuture<Path> changedPath = new CompletableFuture<>();
@@ -94,8 +129,10 @@ final class HostPathMonitor implements AutoCloseable {
     void finish(Consumer<Optional<Path>> listener) {
       cancel();
       Runnable check = () -> listener.accept(findChangedPath());
-      if (changedPath.isDone()
-          || snapshots.stream().allMatch(snapshot -> snapshot.watchedEntry().isPresent())) {
+      if (overflowCount.get() != initialOverflowCount) {
+        snapshots.addAll(sharedSnapshots);
+      }
+      if (changedPath.isDone() || hasAllEvents()) {
         check.run();
       } else {
         // A network file system may not respond.
@@ -114,6 +151,29 @@ final class HostPathMonitor implements AutoCloseable {
                 return watches.isEmpty() ? null : watches;
               });
         }
+      }
+    }
+
+    private boolean hasAllEvents() {
+      return snapshots.stream().allMatch(this::hasAllEventsOf);
+    }
+
+    private boolean hasAllEventsOf(Snapshot snapshot) {
+      return snapshot.watchedEntry().isPresent() && overflowCount.get() == initialOverflowCount;
+    }
+
+    private void addPath(Path path) {
+      try {
+        addLookup(FileStatus.readStatus(ROOT), path, /* linkDepth= */ 0);
+      } catch (IOException _) {
+        changedPath.complete(path);
+      }
+    }
+
+    private void registerEntry(EntryEvents.Entry entry, Path path) {
+      synchronized (HostPathMonitor.this) {
+        watchedEntries.add(entry);
+        watchesByEntry.computeIfAbsent(entry, _ -> new HashMap<>()).put(this, path);
       }
     }
 
@@ -152,10 +212,7 @@ final class HostPathMonitor implements AutoCloseable {
       Optional<EntryEvents.Entry> entry = Optional.empty();
       if (watchId.isPresent()) {
         entry = Optional.of(new EntryEvents.Entry(watchId.getAsInt(), name.toString()));
-        synchronized (HostPathMonitor.this) {
-          watchedEntries.add(entry.get());
-          watchesByEntry.computeIfAbsent(entry.get(), _ -> new HashMap<>()).put(this, path);
-        }
+        registerEntry(entry.get(), path);
       }
       FileStatus file = FileStatus.readStatus(path);
       snapshots.add(new Snapshot(directory, file, entry));
@@ -173,13 +230,11 @@ final class HostPathMonitor implements AutoCloseable {
 
     private boolean hasChanged(Snapshot snapshot) {
       FileStatus original = snapshot.file();
-      boolean hasAllEvents =
-          snapshot.watchedEntry().isPresent() && overflowCount.get() == initialOverflowCount;
       try {
         FileStatus current = FileStatus.readStatus(original.path());
         return current.device() != original.device()
             || current.inode() != original.inode()
-            || (!hasAllEvents
+            || (!hasAllEventsOf(snapshot)
                 && current.changeTimeNanos() != original.changeTimeNanos()
                 && FileStatus.readStatus(snapshot.directory().path()).changeTimeNanos()
                     != snapshot.directory().changeTimeNanos());

@@ -66,7 +66,10 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     setupSpawner = selectSetupSpawner(spawner, options, stateDirectory);
     logLoop = addResource(new EventLoop("task-logs", /* favored= */ false));
     hostPathMonitor =
-        addResource(new HostPathMonitor(/* usesInotify= */ setupSpawner.usesNamespaces()));
+        addResource(
+            new HostPathMonitor(
+                /* usesInotify= */ setupSpawner.usesNamespaces(),
+                TemporaryDirectories.DIRECTORIES));
     supervisor = addResource(new Supervisor(spawner, tags, setupSpawner.usesNamespaces()));
     handlerThreads = new HandlerThreads(supervisor.getWatchdog().getKeeper());
     writebackMonitor = addResource(new WritebackMonitor(dataDirectory, this::tryOpenOverlay));

@@ -94,17 +94,25 @@ final class MountPlanner implements AutoCloseable {
         stageSkeletons(table, stagedRoot, overlayTargets, temporary);
     // This comes first, so that a shared directory keeps its hidden paths hidden.
     hidePaths(table, stagedRoot, temporary);
+    Map<Path, Path> targetByLink = new HashMap<>();
     for (Path path : temporary.sharedPaths()) {
       // The task's own files take precedence, and the host's directories are not covered.
       if (overlayTargets.stream().noneMatch(path::startsWith)
           && !path.equals(TMP)
           && !path.equals(SHARED_MEMORY)) {
-        sourceByTarget.put(path, stageSharedPath(table, stagedRoot, path, sourceByTarget.size()));
+        table.addHostDependency(path);
+        if (Files.isSymbolicLink(path)) {
+          targetByLink.put(path, Files.readSymbolicLink(path));
+        } else {
+          sourceByTarget.put(path, stageSharedPath(table, stagedRoot, path, sourceByTarget.size()));
+        }
       }
     }
     coverTemporaryDirectories(table, temporary);
     table.addProcfs(PROCFS);
     attachSources(table, sourceByTarget, skeletonByDirectory);
+    // After the mounts, whose targets must not be looked up through a link.
+    targetByLink.forEach(table::addLink);
     Optional.ofNullable(skeletonByDirectory.get(FILE_SYSTEM_ROOT))
         .map(StagedSkeleton::path)
         .ifPresent(table::addRootChange);
@@ -179,7 +187,6 @@ final class MountPlanner implements AutoCloseable {
     table.addBindMount(
         path,
         table.addMountPoint(stagedRoot.resolve(source.path().getFileName()), source.isDirectory()));
-    table.addHostDependency(path);
     return source;
   }
 

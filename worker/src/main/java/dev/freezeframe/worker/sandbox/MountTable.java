@@ -43,6 +43,12 @@ final class MountTable {
     return path;
   }
 
+  /** Creates the symbolic link {@code link} and its ancestors, if they are missing. */
+  void addLink(Path link, Path target) {
+    addDirectories(link.resolveSibling(""));
+    steps.add(actions -> actions.tryCreateLink(link, target));
+  }
+
   /** Records that the mounts are right only while {@code path} names the same file on the host. */
   void addHostDependency(Path path) {
     hostDependencies.add(path);

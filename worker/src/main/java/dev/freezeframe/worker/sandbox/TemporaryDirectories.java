@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
  * apart from {@code sharedPaths} and the mount points of the sandbox.
  *
  * @param hostDirectory becomes {@code /tmp}. Without it, {@code /tmp} is in memory.
- * @param sharedPaths the files and directories of the host that are visible in them
+ * @param sharedPaths the files, directories and symbolic links of the host that are visible in them
  */
 public record TemporaryDirectories(Optional<Path> hostDirectory, List<Path> sharedPaths) {
   /** Shares nothing, and keeps both directories in memory. */
@@ -32,7 +32,7 @@ public record TemporaryDirectories(Optional<Path> hostDirectory, List<Path> shar
   static final Path TMP = Path.of("/tmp");
   static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
-  private static final List<Path> DIRECTORIES = List.of(TMP, SHARED_MEMORY);
+  static final Set<Path> DIRECTORIES = Set.of(TMP, SHARED_MEMORY);
 
   /** Also matches in an option such as {@code -I/tmp/sdk}. */
   private static final Pattern MENTIONED_PATH =
@@ -51,14 +51,11 @@ public record TemporaryDirectories(Optional<Path> hostDirectory, List<Path> shar
       throws InvalidTreeException {
     List<Path> paths = new ArrayList<>();
     for (String hostPath : hostPaths) {
-      paths.add(Path.of(hostPath).normalize());
-      paths.add(prepareHostPath(hostPath));
+      paths.addAll(prepareHostPath(hostPath));
     }
     for (String entry : searchPath.split(":", -1)) {
-      for (Path directory : DIRECTORIES) {
-        if (entry.startsWith(directory + "/")) {
-          findToolchain(Path.of(entry).normalize(), directory, roots).ifPresent(paths::add);
-        }
+      if (entry.startsWith("/")) {
+        paths.addAll(listToolchains(entry, roots));
       }
     }
     Set<Path> sharedPaths = new TreeSet<>();
@@ -117,15 +114,19 @@ public record TemporaryDirectories(Optional<Path> hostDirectory, List<Path> shar
     return paths.stream().anyMatch(other -> !other.equals(path) && path.startsWith(other));
   }
 
-  /** Returns the real path, since a link elsewhere can lead into a temporary directory. */
-  private static Path prepareHostPath(String hostPath) throws InvalidTreeException {
+  private static List<Path> prepareHostPath(String hostPath) throws InvalidTreeException {
     Path path = Path.of(hostPath).normalize();
     if (path.startsWith(MountPlanner.SANDBOX_ROOT)) {
       throw new InvalidTreeException(
           "the host path %s is in the sandbox's own directory".formatted(hostPath));
     }
     try {
-      return (hostPath.endsWith("/") ? Files.createDirectories(path) : path).toRealPath();
+      if (hostPath.endsWith("/")) {
+        Files.createDirectories(path);
+      }
+      // Refuses a missing file.
+      var _ = path.toRealPath();
+      return traceLookup(path);
     } catch (IOException e) {
       throw new InvalidTreeException(
           "the host path %s is missing or inaccessible on the worker (%s); a directory is created only if its path ends with \"/\""
@@ -133,15 +134,56 @@ public record TemporaryDirectories(Optional<Path> hostDirectory, List<Path> shar
     }
   }
 
-  /** Returns the child of {@code directory} that contains {@code programDirectory}. */
-  private static Optional<Path> findToolchain(
-      Path programDirectory, Path directory, Collection<Path> roots) {
-    return programDirectory.startsWith(directory)
-            && !programDirectory.equals(directory)
-            && !programDirectory.startsWith(MountPlanner.SANDBOX_ROOT)
-            && roots.stream().noneMatch(programDirectory::startsWith)
-            && Files.isDirectory(programDirectory)
-        ? Optional.of(directory.resolve(programDirectory.getName(directory.getNameCount())))
-        : Optional.empty();
+  /** Returns the children of the temporary directories through which {@code entry} leads. */
+  private static List<Path> listToolchains(String entry, Collection<Path> roots) {
+    try {
+      Path path = Path.of(entry);
+      if (!Files.isDirectory(path)
+          || (findTopLevelEntry(path).isEmpty()
+              && findTopLevelEntry(path.toRealPath()).isEmpty())) {
+        return List.of();
+      }
+      return traceLookup(path).stream()
+          .filter(step -> roots.stream().noneMatch(step::startsWith))
+          .flatMap(step -> findTopLevelEntry(step).stream())
+          .filter(toolchain -> !toolchain.equals(MountPlanner.SANDBOX_ROOT))
+          .toList();
+    } catch (IOException | InvalidPathException _) {
+      return List.of();
+    }
+  }
+
+  /** Returns the child of a temporary directory that is or contains {@code path}. */
+  private static Optional<Path> findTopLevelEntry(Path path) {
+    return DIRECTORIES.stream()
+        .filter(directory -> path.startsWith(directory) && !path.equals(directory))
+        .map(directory -> directory.resolve(path.getName(directory.getNameCount())))
+        .findFirst();
+  }
+
+  /**
+   * Returns the symbolic links that the lookup of {@code path} follows, and then its result. A link
+   * must stay one in the sandbox, since a mount of its target would bypass the overlays there.
+   */
+  private static List<Path> traceLookup(Path path) throws IOException {
+    List<Path> steps = new ArrayList<>();
+    steps.add(resolvePath(Path.of("/"), path, steps));
+    return steps;
+  }
+
+  private static Path resolvePath(Path start, Path path, List<Path> links) throws IOException {
+    Path current = path.isAbsolute() ? Path.of("/") : start;
+    for (Path name : path) {
+      Path child = current.resolve(name).normalize();
+      if (Files.isSymbolicLink(child) && !DIRECTORIES.contains(child)) {
+        if (links.size() == HostPathMonitor.MAX_LINK_DEPTH) {
+          throw new IOException("the lookup of " + path + " follows a cycle of links");
+        }
+        links.add(child);
+        child = resolvePath(current, Files.readSymbolicLink(child), links);
+      }
+      current = child;
+    }
+    return current;
   }
 }

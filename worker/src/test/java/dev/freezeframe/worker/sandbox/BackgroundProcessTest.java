@@ -165,7 +165,8 @@ class BackgroundProcessTest {
     String server =
         "python3 -c 'import socket; server = socket.create_server((\"127.0.0.1\", 0));"
             + " server.accept()'";
-    String timedServer = server.replace("server.accept()", "server.settimeout(600); server.accept()");
+    String timedServer =
+        server.replace("server.accept()", "server.settimeout(600); server.accept()");
     try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
       List<TestTask> servers = new ArrayList<>();
       for (String job :

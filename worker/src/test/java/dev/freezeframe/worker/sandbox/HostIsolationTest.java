@@ -95,6 +95,28 @@ class HostIsolationTest {
   }
 
   @Test
+  void sharesAToolchainToWhichALinkOnTheSearchPathLeads(@TempDir Path otherDirectory)
+      throws Exception {
+    Files.createDirectories(hostDirectory.resolve("sdk/bin"));
+    Path link =
+        Files.createSymbolicLink(otherDirectory.resolve("sdk"), hostDirectory.resolve("sdk"));
+    sharePaths(link + "/bin");
+
+    assertThat(fixture.launchTask("ls " + link + "/").waitForOutput()).isEqualTo("bin\n");
+  }
+
+  @Test
+  void sharedLinkLeadsIntoTheOverlay(@TempDir Path otherDirectory) throws Exception {
+    Path target = Files.createDirectory(otherDirectory.toRealPath().resolve("project"));
+    Files.writeString(target.resolve("file"), "edited");
+    Path link = Files.createSymbolicLink(hostDirectory.resolve("link"), otherDirectory);
+    sharePaths("", link.toString());
+
+    assertThat(launchWithOverlay(target, "cat " + link + "/project/file").waitForOutput())
+        .isEqualTo("submitted");
+  }
+
+  @Test
   void refusesAHostPathThatItCannotShare() {
     for (String path : List.of(hostDirectory + "/missing", "/tmp/.freezeframe/work/")) {
       assertThatIOException().isThrownBy(() -> sharePaths("", path)).withMessageContaining(path);

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,14 +68,32 @@ class HostPathMonitorTest {
     assertThat(findChange("cycle", "true")).contains(directory.resolve("cycle"));
   }
 
-  private Optional<Path> findChange(String path, String script) throws Exception {
-    try (var monitor = new HostPathMonitor(usesInotify)) {
-      HostPathMonitor.Watch watch = monitor.watchPaths(List.of(directory.resolve(path)));
-      runScript(script);
-      var changedPath = new CompletableFuture<Optional<Path>>();
-      watch.finish(changedPath::complete);
-      return changedPath.join();
+  @Test
+  void looksUpACommonPathAgainAfterItsChange() throws Exception {
+    try (var monitor =
+        new HostPathMonitor(usesInotify, Set.of(directory.resolve("link/project")))) {
+      assertThat(findChange(monitor, "link/project", "true")).isEmpty();
+      assertThat(findChange(monitor, "link/project", "mv -T link old; ln -s other link"))
+          .contains(directory.resolve("link"));
+      assertThat(findChange(monitor, "link/project", "rmdir home/user/project")).isEmpty();
+      assertThat(findChange(monitor, "link/project", "rmdir other/project"))
+          .contains(directory.resolve("other/project"));
     }
+  }
+
+  private Optional<Path> findChange(String path, String script) throws Exception {
+    try (var monitor = new HostPathMonitor(usesInotify, Set.of())) {
+      return findChange(monitor, path, script);
+    }
+  }
+
+  private Optional<Path> findChange(HostPathMonitor monitor, String path, String script)
+      throws Exception {
+    HostPathMonitor.Watch watch = monitor.watchPaths(List.of(directory.resolve(path)));
+    runScript(script);
+    var changedPath = new CompletableFuture<Optional<Path>>();
+    watch.finish(changedPath::complete);
+    return changedPath.join();
   }
 
   private void runScript(String script) throws Exception {
