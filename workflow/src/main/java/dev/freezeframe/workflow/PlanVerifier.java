@@ -103,6 +103,13 @@ public final class PlanVerifier {
     checkKey(index, "env", task -> task.getEnvironmentMap().forEach(PlanVerifier::checkVariable));
     checkKey(index, "host_paths", task -> checkHostPaths(task.getHostPathsList()));
     checkKey(index, "name", task -> checkSerializedSize("the task", task));
+    checkKey(
+        index,
+        "inputs",
+        task ->
+            checkCondition(
+                task.getUploadId().isEmpty() && task.getSourceBundleIdsCount() == 0,
+                "upload_id and source_bundle_ids are set only by the coordinator"));
     checkKey(index, "timeout", PlanVerifier::checkDurations);
     checkKey(
         index,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The status of a run, which is also the reply to every command.
  *
  * @param taskCounts has an entry for every state
+ * @param open whether tasks can be appended, so that the run does not end until it is closed
  * @param elapsedMs the time that the run has been running, paused time excluded
  * @param lastEvent what began the current epoch
  * @param freezeTiming present if the current leader completed the freeze of the current epoch
@@ -40,6 +41,7 @@ public record RunStatus(
     String submittedBy,
     Instant submitTime,
     OnFailure onFailure,
+    boolean open,
     long elapsedMs,
     HistoryEntry lastEvent,
     @Nullable FreezeTimingInfo freezeTiming,

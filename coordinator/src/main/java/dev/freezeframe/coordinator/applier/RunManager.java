@@ -58,7 +58,9 @@ public final class RunManager {
     }
 
     checkStagedCount(plan, created.getTaskCount());
-    checkCapacity(created);
+    if (cluster.isRecordBefore(5)) {
+      checkCapacity(cluster, created.getTaskCount());
+    }
     RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMs);
     TaskGraph graph = plan.build(created.getSettings());
     Run run =
@@ -117,17 +119,20 @@ public final class RunManager {
     }
   }
 
-  private void checkCapacity(RunCreated created) {
+  /**
+   * Since format version 5 the leader checks this, so that no run's records depend on another run.
+   */
+  public static void checkCapacity(ClusterState cluster, long addedTaskCount) {
     long taskCount =
         cluster.getActiveRuns().stream()
             .filter(run -> !RunStates.isFinished(run.getHeader()))
             .mapToLong(run -> run.getGraph().getTaskCount())
             .sum();
-    if (taskCount + created.getTaskCount() > MAX_TASKS_IN_UNFINISHED_RUNS) {
+    if (taskCount + addedTaskCount > MAX_TASKS_IN_UNFINISHED_RUNS) {
       throw new RefusalException(
           RefusalException.Code.INVALID_STATE,
           "unfinished runs have %d tasks, and %d more would exceed the limit of %d"
-              .formatted(taskCount, created.getTaskCount(), MAX_TASKS_IN_UNFINISHED_RUNS));
+              .formatted(taskCount, addedTaskCount, MAX_TASKS_IN_UNFINISHED_RUNS));
     }
   }
 
@@ -146,6 +151,8 @@ public final class RunManager {
                 created.getOrdersConflictingWrites() && created.getSettings().hasWorkspace())
             .setHasReusableResults(!cluster.isRecordBefore(3))
             .setConfirmsOutputs(created.getConfirmsOutputs())
+            .setIsOpen(created.getIdleTimeoutMs() > 0)
+            .setIdleTimeoutMs(created.getIdleTimeoutMs())
             .setSubmitTimeMs(timeMs)
             .setTransitionTimeMs(timeMs);
     if (created.hasSubmission()) {
@@ -177,13 +184,19 @@ public final class RunManager {
     return header.build();
   }
 
-  /** Ends a running run in which every task has finished or waits for a failed one. */
+  /**
+   * Ends a running run that is not open, and in which every task has finished or waits for a failed
+   * one.
+   */
   public void finishIfDone(Run run, long timeMs) {
     if (RunStates.isRunning(run.getHeader()) && run.hasFailures()) {
       OptionalInt failedTask = InferredOrder.checkFailures(run, cluster);
       if (failedTask.isPresent() && stopsOnFailure(run)) {
         finishRun(run, timeMs, "task " + failedTask.getAsInt() + " failed");
       }
+    }
+    if (run.getHeader().getIsOpen()) {
+      return;
     }
     if (RunStates.isRunning(run.getHeader()) && run.hasFailures() && !run.hasUnblockedTasks()) {
       WriteConflicts.repeatFailedWriters(run, cluster);
@@ -272,7 +285,15 @@ public final class RunManager {
       throw RefusalException.createStaleEpoch(
           "expected epoch " + cancelled.getExpectedEpoch(), run.getCurrentEvent());
     }
+    if (cancelled.hasIdleTaskCount()
+        && (!run.getHeader().getIsOpen()
+            || cancelled.getIdleTaskCount() != run.getGraph().getTaskCount())) {
+      throw new RefusalException(RefusalException.Code.CONFLICT, "the run is no longer idle");
+    }
     if (!RunStates.isFinished(run.getHeader())) {
+      if (run.getHeader().getIsOpen()) {
+        run.closeGraph();
+      }
       run.beginEpoch(
           run.getHeader().toBuilder()
               .setState(RunHeader.State.CANCELLED)
@@ -326,12 +347,25 @@ public final class RunManager {
           .forEach(attempt -> changeHolders(attempt.getResultBuilder().getSavedBuilder(), change));
       run.setTask(task, state);
     } else {
-      RunHeader.Builder header = run.getHeader().toBuilder();
-      header.getSourceBundlesBuilderList().stream()
-          .filter(saved -> saved.getBundle().getId().equals(change.getSourceBundleId()))
-          .forEach(saved -> changeHolders(saved, change));
-      run.setHeader(header);
+      changeSourceHolders(run, change);
     }
+  }
+
+  /** The header and an appended task can both have the upload. */
+  static void changeSourceHolders(Run run, HoldersChanged change) {
+    RunHeader.Builder header = run.getHeader().toBuilder();
+    header.getSourceBundlesBuilderList().stream()
+        .filter(saved -> saved.getBundle().getId().equals(change.getSourceBundleId()))
+        .forEach(saved -> changeHolders(saved, change));
+    run.setHeader(header);
+    run.getGraph()
+        .findUploadOwner(change.getSourceBundleId())
+        .ifPresent(
+            task -> {
+              TaskState.Builder state = run.getTask(task).toBuilder();
+              changeHolders(state.getSourcesBuilder(), change);
+              run.setTask(task, state);
+            });
   }
 
   private static void applyArchivedLog(Run run, HoldersChanged change) {

@@ -18,12 +18,14 @@ public final class StateMachine {
   private final RestartManager restarts;
   private final EpochManager epochs;
   private final BreakpointManager breakpoints;
+  private final GrowthManager growth;
 
   public StateMachine(ClusterState cluster) {
     this.cluster = cluster;
     this.breakpoints = new BreakpointManager(cluster);
     this.membership = new MembershipManager(cluster);
     this.runs = new RunManager(cluster);
+    this.growth = new GrowthManager(cluster, runs);
     this.attempts = new AttemptManager(cluster, runs);
     this.verdicts = new VerdictManager(cluster, attempts, runs);
     this.restarts = new RestartManager(cluster);
@@ -31,7 +33,7 @@ public final class StateMachine {
   }
 
   /**
-   * Returns the run number, epoch or breakpoint ID that the record was given, or 0.
+   * Returns the run number, task index, epoch or breakpoint ID that the record was given, or 0.
    *
    * @throws RefusalException if the record does not apply to the current state
    */
@@ -69,6 +71,7 @@ public final class StateMachine {
   private long dispatchRecord(LogRecord record, long timeMs) {
     return switch (record.getKindCase()) {
       case RUN_CREATED -> runs.applyCreated(record.getRunCreated(), timeMs);
+      case TASK_APPENDED -> growth.applyAppended(getRun(record), record.getTaskAppended());
       case EPOCH_COMMAND -> epochs.applyCommand(getRun(record), record.getEpochCommand(), timeMs);
       case BREAKPOINT_SET -> breakpoints.applySet(getRun(record), record.getBreakpointSet());
       case BREAKPOINT_DELETED ->
@@ -113,6 +116,7 @@ public final class StateMachine {
           new RevisionManager(cluster)
               .applyRevised(record.getRun(), record.getPlanRevised(), timeMs);
       case RUN_CANCELLED -> runs.applyCancelled(getRun(record), record.getRunCancelled(), timeMs);
+      case RUN_CLOSED -> growth.applyClosed(getRun(record), record.getRunClosed(), timeMs);
       case RUN_DELETED -> runs.applyDeleted(getRun(record), record.getRunDeleted());
       case HOLDERS_CHANGED -> {
         runs.applyHoldersChanged(getRun(record), record.getHoldersChanged());

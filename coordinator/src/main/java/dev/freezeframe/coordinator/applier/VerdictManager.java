@@ -44,7 +44,10 @@ public final class VerdictManager {
               + " of its files");
     }
     if (verdict.getAddedTasksCount() > 0) {
-      run.replaceGraph(GraphChanges.addTasks(run.getGraph(), verdict.getAddedTasksList()));
+      verdict.getAddedTasksList().stream()
+          .filter(added -> !run.getGraph().hasTask(added.getName()))
+          .toList()
+          .forEach(run::appendTask);
       Supersession.countGraphChange(run, cluster);
     }
     switch (verdict.getKindCase()) {

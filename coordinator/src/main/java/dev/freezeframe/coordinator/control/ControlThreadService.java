@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskAppended;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerId;
@@ -88,6 +89,11 @@ final class ControlThreadService implements CoordinatorService {
             .setSettings(plan.getSettings())
             .build();
     return awaitLeader(leader -> leader.submissions.submitRun(chunks, created));
+  }
+
+  @Override
+  public CompletableFuture<Long> appendTask(String run, TaskAppended appended) {
+    return awaitLeader(leader -> leader.submissions.appendTask(run, appended));
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskAppended;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerId;
@@ -49,6 +50,9 @@ public interface CoordinatorService {
    * task count and settings of {@code options} are filled in here.
    */
   CompletableFuture<String> submitRun(WorkflowPlan plan, RunCreated options);
+
+  /** Adds a verified task to an open run, and returns its index. */
+  CompletableFuture<Long> appendTask(String run, TaskAppended appended);
 
   /** Merges a verified {@code plan} into the graph of a Ninja build, and returns {@code run}. */
   CompletableFuture<String> revisePlan(String run, WorkflowPlan plan, PlanRevised options);

@@ -110,6 +110,7 @@ final class Leader {
             delayedReceivers,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
             new SuspensionExpiry(cluster, proposals, thread),
+            new IdleRunExpiry(proposals, thread),
             new ManifestWaitExpiry(proposals, thread),
             new PauseExpiry(proposals, thread))
         .forEach(cluster::addListener);

@@ -5,10 +5,12 @@ import dev.freezeframe.coordinator.scheduler.CycleDemand;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.TaskAppended;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TasksStaged;
 import dev.freezeframe.protocol.WorkflowPlan;
@@ -32,6 +34,8 @@ final class Submissions {
   /** The size of the admitted plans whose runs do not exist yet. */
   private long admittedBytes;
 
+  private long admittedTaskCount;
+
   private SubmissionRefusals refusals = SubmissionRefusals.NONE;
 
   Submissions(ClusterState cluster, Proposals proposals, long maxUnfinishedPlanBytes) {
@@ -43,7 +47,11 @@ final class Submissions {
   /**
    * A plan in chunks of about one log entry, with its size as in {@link TaskGraph#getPlanBytes}.
    */
-  record ChunkedPlan(List<List<TaskPlan>> chunks, long sizeBytes, List<CycleDemand> cycles) {}
+  record ChunkedPlan(List<List<TaskPlan>> chunks, long sizeBytes, List<CycleDemand> cycles) {
+    int getTaskCount() {
+      return chunks.stream().mapToInt(List::size).sum();
+    }
+  }
 
   /** Visits every task, so the control thread does not call it. */
   static ChunkedPlan splitPlan(WorkflowPlan plan) {
@@ -77,6 +85,7 @@ final class Submissions {
         throw new RefusalException(RefusalException.Code.INVALID_STATE, reason.get());
       }
       checkCapacity(plan.sizeBytes());
+      RunManager.checkCapacity(cluster, admittedTaskCount + plan.getTaskCount());
       CycleDemand.checkMemory(plan.cycles(), cluster);
     }
     return stagePlan(
@@ -96,6 +105,32 @@ final class Submissions {
         .thenApply(_ -> run);
   }
 
+  /** Returns the index of the task. A repetition is never refused for a lack of capacity. */
+  CompletableFuture<Long> appendTask(String runId, TaskAppended appended) {
+    Run run = cluster.getRun(runId);
+    long sizeBytes = appended.getTask().getSerializedSize();
+    if (!run.getGraph().hasTask(appended.getTask().getName())) {
+      checkCapacity(sizeBytes);
+      RunManager.checkCapacity(cluster, admittedTaskCount + 1);
+    }
+    return reserveCapacity(
+        sizeBytes,
+        1,
+        window.commitRecord(
+            LogRecord.newBuilder().setRun(runId).setTaskAppended(appended).build()));
+  }
+
+  private CompletableFuture<Long> reserveCapacity(
+      long sizeBytes, int taskCount, CompletableFuture<Long> commit) {
+    admittedBytes += sizeBytes;
+    admittedTaskCount += taskCount;
+    return commit.whenComplete(
+        (_, _) -> {
+          admittedBytes -= sizeBytes;
+          admittedTaskCount -= taskCount;
+        });
+  }
+
   /** {@code createLastRecord} takes the submission ID. */
   private CompletableFuture<Long> stagePlan(
       ChunkedPlan plan, Function<String, LogRecord.Builder> createLastRecord) {
@@ -109,8 +144,7 @@ final class Submissions {
               .build());
     }
     records.add(createLastRecord.apply(submissionId).build());
-    admittedBytes += plan.sizeBytes();
-    return commitInOrder(records).whenComplete((_, _) -> admittedBytes -= plan.sizeBytes());
+    return reserveCapacity(plan.sizeBytes(), plan.getTaskCount(), commitInOrder(records));
   }
 
   /** Only the leader checks this limit, since it depends on the replica's heap size. */

@@ -56,11 +56,7 @@ public final class PrivateInputs implements FileView {
     Map<String, SavedEntry> sourcesByPath = new TreeMap<>();
     for (FileEntry source : plan.getSourcesList()) {
       String bundleId = plan.getSourceBundleIdsOrDefault(source.getPath(), "");
-      SavedBundle saved =
-          run.header().getSourceBundlesList().stream()
-              .filter(bundle -> bundleId.isEmpty() || bundle.getBundle().getId().equals(bundleId))
-              .findFirst()
-              .orElseThrow();
+      SavedBundle saved = run.getSourceBundle(bundleId);
       sourcesByPath.put(source.getPath(), SavedEntry.of(source, saved));
     }
     for (SavedEntry override : SavedEntry.listOverrides(run.header())) {

@@ -41,7 +41,7 @@ final class TaskExpander {
             .filter(created -> !graph.hasTask(created.getName()))
             .toList();
     if (!added.isEmpty()) {
-      PlanVerifier.verifyAddedTasks(graph.getPlan(), added);
+      PlanVerifier.verifyAddedTasks(graph.getPlan().toBuilder().build(), added);
     }
     return added;
   }

@@ -152,7 +152,7 @@ final class WorkflowRestartFiles implements RestartFiles {
         added.addSources(saved.entry());
         String bundleId = saved.saved().getBundle().getId();
         if (saved.saved().equals(upload)
-            || !saved.saved().equals(run.header().getSourceBundles(0))) {
+            || run.header().getSourceBundlesList().indexOf(saved.saved()) != 0) {
           added.putSourceBundleIds(saved.path(), bundleId);
         }
       }

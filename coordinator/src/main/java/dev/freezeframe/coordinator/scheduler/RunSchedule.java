@@ -112,6 +112,11 @@ final class RunSchedule {
     }
   }
 
+  void appendTask(int task) {
+    activities.add(ActivityReport.Activity.FETCHING_INPUTS);
+    synchronizeTask(task);
+  }
+
   private long getPriority(int task) {
     return run.getGraph().getPriority(task);
   }

@@ -214,6 +214,11 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   @Override
+  public void onTaskAppended(Run run, int task) {
+    updateSchedule(run, schedule -> schedule.appendTask(task));
+  }
+
+  @Override
   public void onGraphChanged(Run run) {
     updateSchedule(run, _ -> workers.toolchains.addRun(run));
     updateSchedule(run, RunSchedule::synchronizeGraph);

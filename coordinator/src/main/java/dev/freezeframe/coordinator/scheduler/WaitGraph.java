@@ -79,7 +79,7 @@ final class WaitGraph {
   }
 
   private int[] getComponents() {
-    if (components == null) {
+    if (components == null || components.length < run.getGraph().getTaskCount()) {
       List<TaskPlan> tasks = run.getGraph().getPlan().getTasksList();
       components =
           Digraph.fromTasks(tasks, TaskPlan::getDependenciesList)

@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
+import dev.freezeframe.protocol.WorkflowSettings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -98,7 +99,13 @@ public final class ClusterState {
             .addAllDrainedMachines(drainedMachines.stream().map(MachineId::value).toList())
             .addAllCommandIds(commandIds)
             .addAllUsers(new TreeMap<>(users).values());
-    stagedPlans.forEach((id, plan) -> cluster.putStaged(id, plan.createPlan().build()));
+    stagedPlans.forEach(
+        (id, plan) ->
+            cluster.putStaged(
+                id,
+                plan.build(WorkflowSettings.getDefaultInstance()).getPlan().toBuilder()
+                    .clearSettings()
+                    .build()));
     return new StateSnapshot(
         cluster.build(), runs.values().stream().map(Run::takeSnapshot).toList());
   }

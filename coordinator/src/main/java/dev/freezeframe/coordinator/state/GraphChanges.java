@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * The ways in which a graph changes during its run. Only the order of writers and the edges from a
- * dyndep file are ever removed.
+ * The ways in which the existing tasks of a graph change. Each copies the graph. Only the order of
+ * writers and the edges from a dyndep file are ever removed.
  */
 public final class GraphChanges {
   private GraphChanges() {}
@@ -143,13 +143,6 @@ public final class GraphChanges {
       }
     }
     return new TaskGraph(plan.build());
-  }
-
-  /** Returns the graph with those of the tasks whose names are new. */
-  public static TaskGraph addTasks(TaskGraph graph, List<TaskPlan> added) {
-    List<TaskPlan> newTasks =
-        added.stream().filter(task -> !graph.hasTask(task.getName())).toList();
-    return new TaskGraph(graph.getPlan().toBuilder().addAllTasks(newTasks).build());
   }
 
   private static <T> Set<T> findNewElements(List<T> added, List<T> existing) {

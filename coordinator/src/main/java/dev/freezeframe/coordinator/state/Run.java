@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
@@ -62,6 +64,7 @@ public final class Run {
   private final BitSet suspendedTasks = new BitSet();
   private final BitSet tasksWithReadPaths = new BitSet();
   private final OutputWriters outputWriters = new OutputWriters();
+  private final DeclaredOutputs declaredOutputs = new DeclaredOutputs();
 
   /** Also set for a restored run, whose snapshot does not say when its tasks last changed. */
   private boolean tasksChangedInBatch = true;
@@ -83,7 +86,14 @@ public final class Run {
     this.header = snapshot.getHeader();
     this.progress = new RunProgress(graph, tasks);
     for (int task = 0; task < tasks.size(); task++) {
-      indexTask(task, TaskState.getDefaultInstance(), _ -> {});
+      indexNewTask(task);
+    }
+  }
+
+  private void indexNewTask(int task) {
+    indexTask(task, TaskState.getDefaultInstance(), _ -> {});
+    if (header.getIsOpen()) {
+      declaredOutputs.addTask(task, graph.getTask(task));
     }
   }
 
@@ -97,6 +107,32 @@ public final class Run {
 
   public TaskGraph getGraph() {
     return graph;
+  }
+
+  /**
+   * Adds a task in its initial state, in time that does not depend on the run's size, and returns
+   * its index. It must have a new name and no channels, and depend only on existing tasks.
+   */
+  public int appendTask(TaskPlan plan) {
+    int task = tasks.size();
+    graph = graph.appendTask(plan);
+    tasks.add(TaskStates.createInitialState(plan));
+    progress.appendTask(graph);
+    indexNewTask(task);
+    tasksChangedInBatch = true;
+    listeners.forEach(listener -> listener.onTaskAppended(this, task));
+    return task;
+  }
+
+  /** Returns a task of this open run that declares an output at, above or below {@code path}. */
+  public OptionalInt findOverlappingProducer(String path) {
+    return declaredOutputs.findOverlappingProducer(path);
+  }
+
+  /** Ends the time in which clients can append tasks. */
+  public void closeGraph() {
+    declaredOutputs.clear();
+    setHeader(header.toBuilder().clearIsOpen());
   }
 
   /** Takes a graph from {@link GraphChanges}, whose further tasks start in their initial state. */
@@ -318,7 +354,10 @@ public final class Run {
   }
 
   private boolean isRunningWithoutWork() {
-    return RunStates.isRunning(header) && !hasUnblockedTasks() && !hasFailures();
+    return RunStates.isRunning(header)
+        && !header.getIsOpen()
+        && !hasFailures()
+        && !hasUnblockedTasks();
   }
 
   /** Returns the workers that have a {@link Placement} in this run, as a live view. */
@@ -401,7 +440,7 @@ public final class Run {
       RunSnapshot.Builder snapshot =
           RunSnapshot.newBuilder()
               .setHeader(view.header())
-              .setPlan(view.graph().getPlan())
+              .setPlan(view.graph().getPlan().toBuilder())
               .addAllTasks(view.tasks())
               .addAllHistory(view.history());
       commands.forEach(

@@ -14,10 +14,10 @@ import java.util.stream.IntStream;
 
 /** Indexes of a run's tasks by phase, from which readiness and the end of the run follow. */
 final class RunProgress {
-  private final TaskGraph graph;
+  private TaskGraph graph;
   private final List<TaskState> tasks;
   private final Map<TaskState.Phase, Integer> counts = new EnumMap<>(TaskState.Phase.class);
-  private final int[] succeededDependencyCounts;
+  private int[] succeededDependencyCounts;
   private final BitSet unfinished = new BitSet();
   private final BitSet failed = new BitSet();
 
@@ -34,6 +34,26 @@ final class RunProgress {
     }
     counts.put(TaskState.Phase.PENDING, tasks.size());
     unfinished.set(0, tasks.size());
+  }
+
+  /** Adds the last task of {@code extended} as a pending one. */
+  void appendTask(TaskGraph extended) {
+    graph = extended;
+    int task = graph.getTaskCount() - 1;
+    if (task == succeededDependencyCounts.length) {
+      succeededDependencyCounts = Arrays.copyOf(succeededDependencyCounts, 2 * task + 1);
+    }
+    for (int dependency : graph.getTask(task).getDependenciesList()) {
+      if (tasks.get(dependency).getPhase() == TaskState.Phase.SUCCEEDED) {
+        succeededDependencyCounts[task]++;
+      }
+      // The next search does not traverse the tasks that are known to be blocked.
+      if (blocked.get(dependency)) {
+        blocked.set(task);
+      }
+    }
+    counts.merge(TaskState.Phase.PENDING, 1, Integer::sum);
+    unfinished.set(task);
   }
 
   void changePhase(

@@ -5,8 +5,11 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /**
  * The replicated state of one run at one instant. It is immutable and cheap to take.
@@ -34,6 +37,24 @@ public record RunView(
     return HEAP_BYTES_PER_TASK * tasks.size()
         + commandBytes
         + HEAP_BYTES_PER_SERIALIZED_BYTE * (serializedBytes - commandBytes);
+  }
+
+  /** Returns the run's uploads: those of the header, and then those of appended tasks. */
+  public Stream<SavedBundle> listSourceBundles() {
+    return Stream.concat(
+        header.getSourceBundlesList().stream(),
+        graph.listUploadOwners().mapToObj(task -> tasks.get(task).getSources()));
+  }
+
+  /** Returns the upload with {@code bundleId}, or that of the plan if {@code bundleId} is empty. */
+  public SavedBundle getSourceBundle(String bundleId) {
+    OptionalInt owner = graph.findUploadOwner(bundleId);
+    return owner.isPresent()
+        ? tasks.get(owner.getAsInt()).getSources()
+        : header.getSourceBundlesList().stream()
+            .filter(saved -> bundleId.isEmpty() || saved.getBundle().getId().equals(bundleId))
+            .findFirst()
+            .orElseThrow();
   }
 
   public AttemptId getCurrentAttempt(int task) {

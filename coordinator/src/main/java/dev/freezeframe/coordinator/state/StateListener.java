@@ -21,7 +21,15 @@ public interface StateListener {
   /** The task's last dependency has succeeded, or one of them has been superseded since. */
   default void onReadinessChanged(Run run, int task) {}
 
-  /** The run has gained tasks or dependencies, so any task's readiness may have changed. */
+  /** The run has gained {@code task}, on which no other task depends yet. */
+  default void onTaskAppended(Run run, int task) {
+    onReadinessChanged(run, task);
+  }
+
+  /**
+   * Existing tasks have been edited, and others may have been added, so any task's readiness may
+   * have changed.
+   */
   default void onGraphChanged(Run run) {}
 
   /** The worker has joined or been fenced, or its machine's drain state has changed. */

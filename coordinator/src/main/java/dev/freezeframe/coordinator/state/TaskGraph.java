@@ -6,149 +6,130 @@ import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digraph;
 import dev.freezeframe.protocol.EdgePlan;
-import dev.freezeframe.protocol.FanIn;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.RandomAccess;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * An immutable workflow plan with its reverse edges and indexes. A run whose graph grows gets a new
- * one from {@link GraphChanges}.
+ * One immutable version of a run's plan, with its reverse edges and indexes. {@link #appendTask}
+ * returns the next version in constant time. {@link GraphChanges} edits existing tasks, in a copy.
  */
 public final class TaskGraph {
   public static final int MILLI_CPUS_PER_SLOT = 1000;
 
-  private final WorkflowPlan plan;
-  private final long planBytes;
-  private final Map<String, Integer> indexesByName;
-  private final ReverseEdges dependents;
-  private final ReverseEdges orderedDependents;
-  private final ReverseEdges senders;
-
-  // Copied from the plan, where reading one of them costs several cache misses.
-  private final int[] dependencyCounts;
-  private final long[] priorities;
-  private final List<Requirements> requirements;
-  private final Map<Integer, List<Integer>> channelCycles;
-  private final BitSet highFanInTasks;
+  private final TaskStore store;
+  private final RunPlan plan;
+  private final TaskStore.Node[] nodes;
+  private final int[] highFanInTasks;
+  private final int taskCount;
+  private final long taskBytes;
+  private final boolean hasChannels;
+  private final boolean takesOneSlotPerTask;
 
   // Few runs need these, so they are computed on first use, by any thread.
   private final Supplier<int[]> topologicalRanks = new Lazy<>(this::computeTopologicalRanks);
   private final Supplier<Map<String, Integer>> producersByOutput = new Lazy<>(this::indexOutputs);
   private final Supplier<List<String>> dyndepFiles = new Lazy<>(this::collectDyndepFiles);
-  private final Supplier<Boolean> takesOneSlotPerTask = new Lazy<>(this::checkOneSlotPerTask);
 
   /** Indexes tasks as they are staged, so that creating the run does not visit them again. */
   public static final class Builder {
-    private final List<TaskPlan> tasks = new ArrayList<>();
-    private final Map<String, Integer> indexesByName = new HashMap<>();
-    private final IntStream.Builder dependencyEdges = IntStream.builder();
-    private final IntStream.Builder orderingEdges = IntStream.builder();
-    private final IntStream.Builder channelEdges = IntStream.builder();
-    private final IntStream.Builder dependencyCounts = IntStream.builder();
-    private final LongStream.Builder priorities = LongStream.builder();
-    private final List<Requirements> requirements = new ArrayList<>();
-    private final Map<Requirements, Requirements> distinctRequirements = new HashMap<>();
-    private final Map<Integer, List<Integer>> channelCycles = new HashMap<>();
-    private final BitSet highFanInTasks = new BitSet();
-    private long taskBytes;
+    private final TaskStore store = new TaskStore();
 
     Builder addTasks(List<TaskPlan> added) {
-      added.forEach(this::addTask);
+      added.forEach(store::appendTask);
       return this;
     }
 
-    private void addTask(TaskPlan task) {
-      int index = tasks.size();
-      tasks.add(task);
-      taskBytes += task.getSerializedSize();
-      indexesByName.put(task.getName(), index);
-      task.getDependenciesList().forEach(target -> dependencyEdges.add(index).add(target));
-      listOrderingDependencies(task).forEach(target -> orderingEdges.add(index).add(target));
-      task.getReceiversList().forEach(target -> channelEdges.add(index).add(target));
-      dependencyCounts.add(task.getDependenciesCount());
-      priorities.add(task.getPriority());
-      highFanInTasks.set(index, FanIn.isHigh(task));
-      requirements.add(
-          distinctRequirements.computeIfAbsent(task.getRequirements(), first -> first));
-      if (task.hasChannelCycle()) {
-        channelCycles.computeIfAbsent(task.getChannelCycle(), _ -> new ArrayList<>()).add(index);
-      }
-    }
-
-    private static Set<Integer> listOrderingDependencies(TaskPlan task) {
-      if (task.hasEdge() || task.getDependenciesCount() == 0) {
-        return Set.of();
-      }
-      Set<Integer> ordering = new HashSet<>(task.getDependenciesList());
-      task.getArtifactInputsList().forEach(input -> ordering.remove(input.getProducer()));
-      ordering.addAll(task.getNeedsList());
-      return ordering;
-    }
-
     public int getTaskCount() {
-      return tasks.size();
+      return store.taskCount;
     }
 
-    WorkflowPlan.Builder createPlan() {
-      return WorkflowPlan.newBuilder().addAllTasks(tasks);
-    }
-
-    /** Returns the graph, after which this builder must not be used. */
+    /** Returns a graph of the tasks so far. */
     public TaskGraph build(WorkflowSettings settings) {
-      return new TaskGraph(createPlan().setSettings(settings).build(), this);
+      return new TaskGraph(settings, store);
     }
   }
 
   public TaskGraph(WorkflowPlan plan) {
-    this(plan, new Builder().addTasks(plan.getTasksList()));
+    this(plan.getSettings(), new Builder().addTasks(plan.getTasksList()).store);
   }
 
-  private TaskGraph(WorkflowPlan plan, Builder builder) {
-    this.plan = plan;
-    this.planBytes = plan.getSettings().getSerializedSize() + builder.taskBytes;
-    this.indexesByName = builder.indexesByName;
-    this.dependents =
-        new ReverseEdges(plan.getTasksCount(), builder.dependencyEdges.build().toArray());
-    this.orderedDependents =
-        new ReverseEdges(plan.getTasksCount(), builder.orderingEdges.build().toArray());
-    this.senders = new ReverseEdges(plan.getTasksCount(), builder.channelEdges.build().toArray());
-    this.dependencyCounts = builder.dependencyCounts.build().toArray();
-    this.priorities = builder.priorities.build().toArray();
-    this.requirements = builder.requirements;
-    this.channelCycles = builder.channelCycles;
-    this.highFanInTasks = builder.highFanInTasks;
+  private TaskGraph(WorkflowSettings settings, TaskStore store) {
+    this.store = store;
+    this.nodes = store.nodes;
+    this.highFanInTasks = store.highFanInTasks;
+    this.taskCount = store.taskCount;
+    this.taskBytes = store.taskBytes;
+    this.hasChannels = store.hasChannels;
+    this.takesOneSlotPerTask = store.takesOneSlotPerTask;
+    this.plan = new RunPlan(settings, new IndexedList<>(taskCount, this::getTask));
   }
 
-  public WorkflowPlan getPlan() {
+  /**
+   * Returns the next version. This one must be the latest, and {@code added} must have a new name
+   * and no channels.
+   */
+  TaskGraph appendTask(TaskPlan added) {
+    if (store.taskCount != taskCount) {
+      throw new IllegalStateException(
+          "the version with %d tasks has a successor with %d"
+              .formatted(taskCount, store.taskCount));
+    }
+    store.appendTask(added);
+    return new TaskGraph(plan.getSettings(), store);
+  }
+
+  public RunPlan getPlan() {
     return plan;
+  }
+
+  private TaskStore.Node getNode(int task) {
+    return nodes[Objects.checkIndex(task, taskCount)];
+  }
+
+  private OptionalInt findIndex(Map<String, Integer> indexes, String key) {
+    Integer index = indexes.get(key);
+    return index != null && index < taskCount ? OptionalInt.of(index) : OptionalInt.empty();
+  }
+
+  /** Returns the task whose {@code TaskState.sources} holds the upload. */
+  public OptionalInt findUploadOwner(String uploadId) {
+    return findIndex(store.indexesByUpload, uploadId);
+  }
+
+  /** See {@link #findUploadOwner}. */
+  public IntStream listUploadOwners() {
+    return store.indexesByUpload.values().stream()
+        .mapToInt(Integer::intValue)
+        .filter(this::hasTask)
+        .sorted();
   }
 
   /** Returns the serialized size of the settings plus that of each task. */
   public long getPlanBytes() {
-    return planBytes;
+    return plan.getSettings().getSerializedSize() + taskBytes;
   }
 
   public int getTaskCount() {
-    return plan.getTasksCount();
+    return taskCount;
   }
 
   public String getTaskName(int task) {
@@ -172,15 +153,11 @@ public final class TaskGraph {
 
   /** Workers can queue tasks that take one slot each and have no channels, as in a Ninja build. */
   public boolean hasQueueableTasks() {
-    return hasSharedWorkspace() || (!hasChannels() && takesOneSlotPerTask.get());
-  }
-
-  private boolean checkOneSlotPerTask() {
-    return requirements.stream().allMatch(task -> task.getMilliCpus() == MILLI_CPUS_PER_SLOT);
+    return hasSharedWorkspace() || (!hasChannels() && takesOneSlotPerTask);
   }
 
   public boolean hasChannels() {
-    return senders.origins.length > 0;
+    return hasChannels;
   }
 
   public boolean hasTask(int task) {
@@ -188,57 +165,57 @@ public final class TaskGraph {
   }
 
   public boolean hasTask(String name) {
-    return indexesByName.containsKey(name);
+    return findIndex(store.indexesByName, name).isPresent();
   }
 
   public TaskPlan getTask(int task) {
-    return plan.getTasks(task);
+    return getNode(task).plan;
   }
 
   public int getDependencyCount(int task) {
-    return dependencyCounts[task];
+    return getNode(task).dependencyCount;
   }
 
   /** Returns whether the task has so many artifact inputs that they are prefetched. */
   public boolean hasHighFanIn(int task) {
-    return highFanInTasks.get(task);
+    return getNode(task).hasHighFanIn;
   }
 
   /** See {@link #hasHighFanIn}. */
   public IntStream getHighFanInTasks() {
-    return highFanInTasks.stream();
+    return Arrays.stream(TaskLists.copyTasksBelow(highFanInTasks, taskCount));
   }
 
   public long getPriority(int task) {
-    return priorities[task];
+    return getNode(task).priority;
   }
 
   /** Returns the same instance for all tasks with equal requirements. */
   public Requirements getRequirements(int task) {
-    return requirements.get(task);
+    return getNode(task).requirements;
   }
 
   /** Returns the tasks on the cycle of channels through {@code task}, if there is one. */
   public List<Integer> getChannelCycle(int task) {
-    return !channelCycles.isEmpty() && getTask(task).hasChannelCycle()
-        ? Collections.unmodifiableList(
-            requireNonNull(channelCycles.get(getTask(task).getChannelCycle())))
-        : List.of();
+    if (store.channelCycles.isEmpty() || !getTask(task).hasChannelCycle()) {
+      return List.of();
+    }
+    int[] cycle = requireNonNull(store.channelCycles.get(getTask(task).getChannelCycle()));
+    return new IndexedList<>(TaskLists.countTasksBelow(cycle, taskCount), index -> cycle[index]);
   }
 
   /** Returns the index of the named task, or refuses if there is none. */
   public int getTaskIndex(String name) {
-    Integer index = indexesByName.get(name);
-    if (index == null) {
-      throw new RefusalException(
-          RefusalException.Code.NOT_FOUND, "the run has no task \"" + name + "\"");
-    }
-    return index;
+    return findIndex(store.indexesByName, name)
+        .orElseThrow(
+            () ->
+                new RefusalException(
+                    RefusalException.Code.NOT_FOUND, "the run has no task \"" + name + "\""));
   }
 
   /** Returns the tasks that depend directly on {@code task}. */
   public int[] getDependents(int task) {
-    return dependents.getOrigins(task);
+    return TaskLists.copyTasksBelow(getNode(task).dependents, taskCount);
   }
 
   /**
@@ -246,7 +223,7 @@ public final class TaskGraph {
    * edge of a build sees the files of all its dependencies, so there are none.
    */
   public int[] getOrderedDependents(int task) {
-    return orderedDependents.getOrigins(task);
+    return TaskLists.copyTasksBelow(getNode(task).orderedDependents, taskCount);
   }
 
   /** Returns the tasks that one of {@code tasks} depends on, directly or not. */
@@ -342,7 +319,7 @@ public final class TaskGraph {
   }
 
   public int getDependentCount(int task) {
-    return dependents.countOrigins(task);
+    return TaskLists.countTasksBelow(getNode(task).dependents, taskCount);
   }
 
   /** Returns whether one of the producer's {@code outputs} is a result of the whole run. */
@@ -364,40 +341,31 @@ public final class TaskGraph {
 
   /** Returns the tasks that have a channel to {@code task}. */
   public int[] getSenders(int task) {
-    return senders.getOrigins(task);
+    return TaskLists.copyTasksBelow(getNode(task).senders, taskCount);
   }
 
   public boolean hasChannels(int task) {
-    return getTask(task).getReceiversCount() > 0 || senders.countOrigins(task) > 0;
+    return getTask(task).getReceiversCount() > 0
+        || TaskLists.countTasksBelow(getNode(task).senders, taskCount) > 0;
   }
 
-  /** Edges grouped by their target, in compressed sparse row form. */
-  private static final class ReverseEdges {
-    private final int[] offsets;
-    private final int[] origins;
+  private static final class IndexedList<T> extends AbstractList<T> implements RandomAccess {
+    private final int size;
+    private final IntFunction<T> getElement;
 
-    /** {@code edges} alternates between an origin and its target. */
-    ReverseEdges(int taskCount, int[] edges) {
-      offsets = new int[taskCount + 1];
-      for (int index = 0; index < edges.length; index += 2) {
-        offsets[edges[index + 1] + 1]++;
-      }
-      for (int task = 0; task < taskCount; task++) {
-        offsets[task + 1] += offsets[task];
-      }
-      origins = new int[offsets[taskCount]];
-      int[] nextOffsets = offsets.clone();
-      for (int index = 0; index < edges.length; index += 2) {
-        origins[nextOffsets[edges[index + 1]]++] = edges[index];
-      }
+    IndexedList(int size, IntFunction<T> getElement) {
+      this.size = size;
+      this.getElement = getElement;
     }
 
-    int countOrigins(int target) {
-      return offsets[target + 1] - offsets[target];
+    @Override
+    public T get(int index) {
+      return getElement.apply(Objects.checkIndex(index, size));
     }
 
-    int[] getOrigins(int target) {
-      return Arrays.copyOfRange(origins, offsets[target], offsets[target + 1]);
+    @Override
+    public int size() {
+      return size;
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TasksStaged;
+import dev.freezeframe.protocol.WorkflowSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +41,13 @@ final class LargeRecordTest {
 
     applyBatches(restored, batches.subList(3, batches.size()));
 
-    assertThat(restored.removeStagedPlan("").createPlan().getTasksList()).containsExactly(TASK);
+    assertThat(
+            restored
+                .removeStagedPlan("")
+                .build(WorkflowSettings.getDefaultInstance())
+                .getPlan()
+                .getTasksList())
+        .containsExactly(TASK);
   }
 
   @Test
@@ -53,7 +60,13 @@ final class LargeRecordTest {
 
     applyBatches(cluster, batches);
 
-    assertThat(cluster.removeStagedPlan("").createPlan().getTasksList()).containsExactly(TASK);
+    assertThat(
+            cluster
+                .removeStagedPlan("")
+                .build(WorkflowSettings.getDefaultInstance())
+                .getPlan()
+                .getTasksList())
+        .containsExactly(TASK);
   }
 
   private static void applyBatches(ClusterState cluster, List<RecordBatch> batches) {

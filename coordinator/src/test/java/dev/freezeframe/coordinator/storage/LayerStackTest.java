@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.applier.ScriptedLog;
-import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.RunCreated;
-import dev.freezeframe.protocol.TaskPlan;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,12 +34,8 @@ final class LayerStackTest {
     assertThat(earlier.describeLayer(key, Map.of()).getInputsCount()).isEqualTo(2);
 
     // So many dependents give version.h a layer of its own.
-    run.replaceGraph(
-        GraphChanges.addTasks(
-            run.getGraph(),
-            IntStream.range(0, 8)
-                .<TaskPlan>mapToObj(index -> createTask("test" + index).addDependencies(0).build())
-                .toList()));
+    IntStream.range(0, 8)
+        .forEach(index -> run.appendTask(createTask("test" + index).addDependencies(0).build()));
 
     LayerStack later = new LayerStack(run.createView(), APP);
     assertThat(later.describeLayer(later.listKeys().getFirst(), Map.of()).getInputsCount())

@@ -20,6 +20,7 @@ import java.util.Timer;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -170,6 +171,8 @@ class ImportRulesTest {
                         belongToAnyOf(
                             CompletableFuture.class,
                             CompletionStage.class,
+                            // Other threads read the indexes that graph versions share.
+                            ConcurrentHashMap.class,
                             Executor.class,
                             TimeUnit.class)))
                 .or(belongToAnyOf(Thread.class, Timer.class, Runtime.class, ProcessBuilder.class)))

@@ -12,6 +12,10 @@ final class PendingReply<T> {
     return result.isPresent() || refusal.isPresent();
   }
 
+  boolean hasResult() {
+    return result.isPresent();
+  }
+
   /** Returns the result, or throws the refusal. */
   T getResult() {
     return result.orElseThrow(refusal::orElseThrow);

@@ -46,6 +46,12 @@ final class RandomWorkload {
   /** Returns a workload whose attempts sometimes fail if they start while {@code mayFail} holds. */
   static Workload generateWorkload(
       EventQueue events, BooleanSupplier mayFail, Contention contention) {
+    return generateWorkload(events, mayFail, contention, /* extraTaskCount= */ 0);
+  }
+
+  /** The last {@code extraTaskCount} tasks have no channels. */
+  static Workload generateWorkload(
+      EventQueue events, BooleanSupplier mayFail, Contention contention, int extraTaskCount) {
     // Many short tasks without channels, as in a Ninja build, fill the queues of the workers.
     boolean isBuild = events.drawBoolean(0.25);
     var generator =
@@ -58,6 +64,9 @@ final class RandomWorkload {
       } else {
         generator.addGroup(events.drawBoolean(0.25) ? events.drawInt(2, 3) : 1);
       }
+    }
+    for (int count = 0; count < extraTaskCount; count++) {
+      generator.addBuildTask();
     }
     for (TaskPlan.Builder task : generator.tasks) {
       if (events.drawBoolean(0.3)) {

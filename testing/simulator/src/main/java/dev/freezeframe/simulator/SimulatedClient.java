@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskAppended;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
@@ -66,6 +67,15 @@ final class SimulatedClient {
 
   PendingReply<String> revisePlan(String run, WorkflowPlan plan, PlanRevised options) {
     return new Call<>(service -> service.revisePlan(run, plan, options), _ -> {}).start();
+  }
+
+  PendingReply<Long> appendTask(String run, TaskAppended appended) {
+    // Like the HTTP route, it does not believe a deposed leader that does not know the run.
+    return new Call<Long>(
+            service ->
+                service.confirmLeadership().thenCompose(_ -> service.appendTask(run, appended)),
+            _ -> {})
+        .start();
   }
 
   PendingReply<Long> commitRecord(LogRecord.Builder record) {

@@ -48,8 +48,10 @@ final class SimulatedSources {
   /**
    * Saves a version of {@code path} on two machines, if it can, and passes it to {@code request}.
    * Like the HTTP routes, it pins the upload again for as long as the request is repeated.
+   *
+   * @return whether it was saved
    */
-  void uploadSource(String path, Function<SavedBundle, PendingReply<?>> request) {
+  boolean uploadSource(String path, Function<SavedBundle, PendingReply<?>> request) {
     long version = simulation.events.drawInt(1, VERSION_COUNT);
     String bundleId = getBundleId(version);
     List<SimulatedWorker> holders =
@@ -68,7 +70,9 @@ final class SimulatedSources {
       saved.getBundleBuilder().setId(bundleId).addEntries(createEntry(path, version));
       holders.forEach(worker -> saved.addHolders(worker.getRegistration().getIncarnation()));
       renewPins(saved.build(), request.apply(saved.build()));
+      return true;
     }
+    return false;
   }
 
   /** Returns whether the attempt could read all of its sources, whose versions it then records. */

@@ -42,6 +42,9 @@ public final class SimulatorMain implements Callable<Integer> {
       description = "Add sources, disk faults, drains, deletion and retention.")
   boolean storage;
 
+  @Option(names = "--growth", description = "Like --storage, with runs that grow by single tasks.")
+  boolean growth;
+
   @Option(
       names = "--reuse",
       description = "Add stale results, earlier builds and graphs that grow.")
@@ -67,8 +70,8 @@ public final class SimulatorMain implements Callable<Integer> {
 
   private void runSeed(long seed) {
     SeededScenario scenario =
-        storage
-            ? new StorageScenario(seed, Interceptor.NONE)
+        storage || growth
+            ? new StorageScenario(seed, Interceptor.NONE, growth)
             : reuse
                 ? new ReuseScenario(seed, Interceptor.NONE)
                 : new RandomScenario(seed, Interceptor.NONE, contention);

@@ -142,6 +142,8 @@ final class StorageChecker {
         .anyMatch(
             run ->
                 bundleId.startsWith(run + ".")
+                    || simulation.state.getRun(run).getPlan().getTasksList().stream()
+                        .anyMatch(task -> task.getSourceBundleIdsMap().containsValue(bundleId))
                     || simulation.state.getRun(run).getHeader().getSourceBundlesList().stream()
                         .anyMatch(saved -> saved.getBundle().getId().equals(bundleId)));
   }

@@ -29,6 +29,7 @@ final class StorageScenario implements SeededScenario {
   private static final Duration RECOVERY_PERIOD =
       Duration.ofMillis(DiskFaultInjector.MAX_FAULT_MS + 3000);
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final int MAX_APPENDED_TASK_COUNT = 12;
   private static final List<String> USERS = List.of("alice", "bob", "bob", "bob");
 
   /** A run is safe for 2 s after it has finished, and about three fit in the target. */
@@ -42,9 +43,17 @@ final class StorageScenario implements SeededScenario {
 
   private final EventQueue events;
   private final Simulation simulation;
+  private final boolean hasOpenRuns;
+  private final List<GrowingRun> growingRuns = new ArrayList<>();
   private boolean faulty = true;
 
   StorageScenario(long seed, Interceptor interceptor) {
+    this(seed, interceptor, /* hasOpenRuns= */ false);
+  }
+
+  /** With {@code hasOpenRuns}, every run is a {@link GrowingRun}. */
+  StorageScenario(long seed, Interceptor interceptor, boolean hasOpenRuns) {
+    this.hasOpenRuns = hasOpenRuns;
     events = new EventQueue(seed);
     simulation = new Simulation(events, ClusterShape.generateShape(events), interceptor, RETENTION);
     int capacityBytes = events.drawElement(List.of(20, 1000));
@@ -65,6 +74,7 @@ final class StorageScenario implements SeededScenario {
         .filter(this::hasLostSources)
         .forEach(this::abandonRun);
     new ProgressCheck(simulation).requireCompletion();
+    growingRuns.forEach(GrowingRun::checkRun);
     waitUntilAbsent(Property.REPAIR_COMPLETES, simulation.storageChecker::findUnrepairedBundle);
     waitUntilAbsent(Property.COLLECTION_IS_EXACT, simulation.storageChecker::findUncollectedBundle);
   }
@@ -111,9 +121,19 @@ final class StorageScenario implements SeededScenario {
   }
 
   private void submitRun() {
-    Workload workload = RandomWorkload.generateWorkload(events, () -> faulty, Contention.NONE);
+    int appendedCount = hasOpenRuns ? events.drawInt(0, MAX_APPENDED_TASK_COUNT) : 0;
+    Workload workload =
+        RandomWorkload.generateWorkload(events, () -> faulty, Contention.NONE, appendedCount);
     simulation.sources.uploadSource(
-        "manifest", sources -> simulation.client.submitRun(addSources(workload, sources)));
+        "manifest", sources -> submitRun(addSources(workload, sources), appendedCount));
+  }
+
+  private PendingReply<String> submitRun(Workload workload, int appendedCount) {
+    if (!hasOpenRuns) {
+      return simulation.client.submitRun(workload);
+    }
+    growingRuns.add(new GrowingRun(simulation, workload, workload.tasks().size() - appendedCount));
+    return growingRuns.getLast().getSubmission();
   }
 
   private Workload addSources(Workload workload, SavedBundle sources) {
@@ -162,7 +182,10 @@ final class StorageScenario implements SeededScenario {
   }
 
   private boolean hasLostSources(String run) {
-    return simulation.state.getRun(run).getHeader().getSourceBundlesList().stream()
+    return simulation
+        .state
+        .createView(run)
+        .listSourceBundles()
         .anyMatch(saved -> simulation.disks.isLost(saved.getBundle().getId()));
   }
 

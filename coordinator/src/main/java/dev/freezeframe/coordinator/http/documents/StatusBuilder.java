@@ -95,6 +95,7 @@ public final class StatusBuilder {
         summary.submittedBy(),
         summary.submitTime(),
         FailurePolicies.toOnFailure(header.getFailurePolicy()),
+        header.getIsOpen(),
         summary.elapsedMs(),
         RunDocuments.describeEvent(run, run.history().getLast()),
         report.freezeTiming().map(this::describeTiming).orElse(null),
@@ -226,7 +227,7 @@ public final class StatusBuilder {
 
   private RunStatus.AppliedOverride describeOverride(String name, TaskState state) {
     TaskOverride override = state.getOverride();
-    TaskPlan plan = run.graph().getPlan().getTasks(run.graph().getTaskIndex(name));
+    TaskPlan plan = run.graph().getTask(run.graph().getTaskIndex(name));
     Map<String, String> submittedEnvironment = new TreeMap<>(plan.getEnvironmentMap());
     submittedEnvironment.keySet().retainAll(override.getEnvironmentMap().keySet());
     return new RunStatus.AppliedOverride(

@@ -226,7 +226,11 @@ final class WaitExplainer {
   private String describeMissingInputs(int task) {
     TaskPlan plan = run.graph().getTask(task);
     boolean readsSources = plan.getSourcesCount() > 0 || run.graph().hasSharedWorkspace();
-    if (readsSources && !run.header().getSourceBundlesList().stream().allMatch(this::isReachable)) {
+    List<SavedBundle> uploads =
+        plan.getUploadId().isEmpty()
+            ? run.header().getSourceBundlesList()
+            : List.of(run.getSourceBundle(plan.getUploadId()));
+    if (readsSources && !uploads.stream().allMatch(this::isReachable)) {
       return "the run's sources, of which no copy is reachable; if their workers are lost, cancel the run and submit it again";
     }
     return "its inputs";

@@ -40,13 +40,13 @@ final class PlanReceiver {
   private final Semaphore largePlanPermits =
       new Semaphore(Math.max(2, Runtime.getRuntime().availableProcessors() / 4), true);
 
-  /** Creates a run from a plan, and completes with its ID. */
-  interface Submission {
-    CompletableFuture<String> submitPlan(WorkflowPlan plan) throws InterruptedException;
+  /** Commits a plan. */
+  interface Submission<T> {
+    CompletableFuture<T> submitPlan(WorkflowPlan plan) throws IOException, InterruptedException;
   }
 
   /** Returns the result of {@code submission}, until which the plan counts toward the limit. */
-  String receivePlan(ApiExchange exchange, Submission submission)
+  <T> T receivePlan(ApiExchange exchange, Submission<T> submission)
       throws IOException, InterruptedException {
     int reservedBytes =
         reserveBytes(
@@ -71,7 +71,7 @@ final class PlanReceiver {
     }
   }
 
-  private CompletableFuture<String> startSubmission(byte[] body, Submission submission)
+  private <T> CompletableFuture<T> startSubmission(byte[] body, Submission<T> submission)
       throws IOException, InterruptedException {
     if (body.length < MIN_LARGE_PLAN_BYTES) {
       return submission.submitPlan(WorkflowPlan.parseFrom(body));

@@ -26,6 +26,7 @@ final class RequestFingerprints {
         hashMessage(
             RunCreated.newBuilder()
                 .setSettings(plan.getSettings().toBuilder().clearToolchains())
+                .setIdleTimeoutMs(options.getIdleTimeoutMs())
                 .setPaused(options.getPaused())
                 .setFailurePolicy(options.getFailurePolicy())
                 .addAllCoOwners(options.getCoOwnersList())

@@ -21,8 +21,10 @@ import dev.freezeframe.protocol.SubmissionIdentity;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.workflow.AppendPlanner;
 import dev.freezeframe.workflow.WorkflowPlanner;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,6 +33,8 @@ import java.util.concurrent.ThreadLocalRandom;
 final class SubmitRoute implements RouteGroup {
 
   private static final int MAX_KEY_LENGTH = 256;
+  private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofHours(1);
+  private static final Duration MAX_IDLE_TIMEOUT = Duration.ofDays(7);
 
   private final CoordinatorService service;
   private final SourceUploads uploads;
@@ -46,6 +50,7 @@ final class SubmitRoute implements RouteGroup {
   public void registerRoutes(Router router) {
     router.post("/v1/runs", User.Role.ENGINEER, this::submitPlan);
     router.post("/v1/runs/{run}/plan", User.Role.ENGINEER, this::revisePlan);
+    new OpenRunRoutes(service, uploads, plans).registerRoutes(router);
   }
 
   private void submitPlan(ApiExchange exchange) throws IOException, InterruptedException {
@@ -57,8 +62,9 @@ final class SubmitRoute implements RouteGroup {
             exchange,
             plan ->
                 service.submitRun(
-                    WorkflowPlanner.planWorkflow(
-                        addEstimates(checkSources(noCache ? disableCache(plan) : plan, options))),
+                    planRun(
+                        addEstimates(checkSources(noCache ? disableCache(plan) : plan, options)),
+                        options),
                     options.toBuilder()
                         .setSubmission(
                             SubmissionIdentity.newBuilder()
@@ -71,9 +77,15 @@ final class SubmitRoute implements RouteGroup {
     exchange.sendJson(StatusBuilder.buildSubmissionReply(report, repeated));
   }
 
+  private static WorkflowPlan planRun(WorkflowPlan plan, RunCreated options) {
+    return options.getIdleTimeoutMs() > 0
+        ? AppendPlanner.planOpenWorkflow(plan)
+        : WorkflowPlanner.planWorkflow(plan);
+  }
+
   private void revisePlan(ApiExchange exchange) throws IOException, InterruptedException {
     String run = exchange.getPathParameter("run");
-    checkRevisable(Futures.await(service.getRun(run)).graph().getPlan());
+    checkRevisable(Futures.await(service.getRun(run)).graph().getPlan().toBuilder().build());
     boolean noCache = exchange.getBooleanParameter("no_cache");
     PlanRevised options =
         PlanRevised.newBuilder()
@@ -152,6 +164,16 @@ final class SubmitRoute implements RouteGroup {
             "co_owner \"" + name + "\" is not the name of a token");
       }
       options.addCoOwners(name);
+    }
+    if (exchange.getBooleanParameter("open")) {
+      if (exchange.getBooleanParameter("no_cache")) {
+        throw ApiException.createInvalidRequest(
+            "no_cache does not apply to an open run; leave its tasks' cacheable field unset instead");
+      }
+      options.setIdleTimeoutMs(
+          exchange
+              .findLongParameter("idle_timeout_ms", 1, MAX_IDLE_TIMEOUT.toMillis())
+              .orElse(DEFAULT_IDLE_TIMEOUT.toMillis()));
     }
     Optional<String> uploadId = exchange.findQueryParameter("sources");
     if (uploadId.isPresent()) {

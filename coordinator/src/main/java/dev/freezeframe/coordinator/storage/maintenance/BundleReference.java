@@ -49,7 +49,7 @@ public record BundleReference(
   static List<BundleReference> listBundles(
       RunView run, IntStream tasks, Predicate<SavedBundle> filter) {
     List<BundleReference> references = new ArrayList<>();
-    run.header().getSourceBundlesList().stream()
+    run.listSourceBundles()
         .filter(filter)
         .forEach(
             saved ->

@@ -69,6 +69,7 @@ final class DiskUsage {
 
   private final Map<String, Long> occupiedBytesByOwner = new HashMap<>();
   private final Resource resource;
+  private Map<String, String> runsByAppendedUpload = Map.of();
   private boolean areSumsOutdated;
 
   DiskUsage(Resource resource) {
@@ -90,6 +91,11 @@ final class DiskUsage {
 
   void retainWorkers(Set<WorkerId> workerIds) {
     areSumsOutdated |= workers.keySet().retainAll(workerIds);
+  }
+
+  /** Takes the run of each upload that no header lists. */
+  void setAppendedUploads(Map<String, String> runsByUpload) {
+    runsByAppendedUpload = runsByUpload;
   }
 
   RetentionBudget createBudget(ClusterView cluster) {
@@ -194,9 +200,8 @@ final class DiskUsage {
   }
 
   /** An upload that several runs share counts for the last of {@code runs}. */
-  private static Map<String, Long> groupByRun(
-      Map<String, Long> bytesByOwner, List<RunHeader> runs) {
-    Map<String, String> runsByUpload = new HashMap<>();
+  private Map<String, Long> groupByRun(Map<String, Long> bytesByOwner, List<RunHeader> runs) {
+    Map<String, String> runsByUpload = new HashMap<>(runsByAppendedUpload);
     for (RunHeader run : runs) {
       run.getSourceBundlesList()
           .forEach(saved -> runsByUpload.put(saved.getBundle().getId(), run.getId()));

@@ -31,6 +31,12 @@ public final class GarbagePlanner {
     }
   }
 
+  /** Keeps {@code uploadIds}, which appended tasks refer to. */
+  GarbagePlanner retainUploads(Set<String> uploadIds) {
+    referencedUploads.addAll(uploadIds);
+    return this;
+  }
+
   /** Returns the run ID in the ID of an attempt's bundle, and any other ID unchanged. */
   static String getOwnerId(String bundleId) {
     int separatorIndex = bundleId.indexOf('.');

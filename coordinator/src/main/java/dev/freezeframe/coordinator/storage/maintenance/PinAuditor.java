@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -12,6 +13,7 @@ import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -166,7 +168,7 @@ final class PinAuditor {
     }
     return context
         .readClusterLinearizably()
-        .thenApply(cluster -> new GarbagePlanner(cluster.runs(), settings.uploadGracePeriod()))
+        .thenCompose(this::createPlanner)
         .thenCompose(
             planner ->
                 MaintenanceContext.runAll(
@@ -174,6 +176,24 @@ final class PinAuditor {
                     MAX_CONCURRENT_CALLS,
                     entry ->
                         unpinBundles(entry.getKey(), planner.selectGarbage(entry.getValue()))));
+  }
+
+  /** The headers list every upload, except in the runs that have been open. */
+  private CompletableFuture<GarbagePlanner> createPlanner(ClusterView cluster) {
+    return context
+        .readRuns(cluster.runs().stream().filter(run -> run.getIdleTimeoutMs() > 0).toList())
+        .thenApply(
+            runs -> {
+              Map<String, String> runsByUpload = new HashMap<>();
+              for (RunView run : runs) {
+                run.listSourceBundles()
+                    .forEach(
+                        saved -> runsByUpload.put(saved.getBundle().getId(), run.header().getId()));
+              }
+              usages.forEach(usage -> usage.setAppendedUploads(runsByUpload));
+              return new GarbagePlanner(cluster.runs(), settings.uploadGracePeriod())
+                  .retainUploads(runsByUpload.keySet());
+            });
   }
 
   private CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {

@@ -22,6 +22,8 @@ operations:
     query:
       paused: {type: boolean, default: false}
       on_failure: {enum: [stop, continue, hold, freeze], default: stop}
+      open: {type: boolean, default: false, description: Tasks can be appended until the run is closed. The plan may have none.}
+      idle_timeout_ms: {type: integer, default: 3600000, description: An open run is cancelled after running for this long with nothing to execute.}
       idempotency_key: {description: A second submission by this user with the same key returns the first run.}
       no_cache: {type: boolean, default: false, description: Neither use the action cache nor add to it.}
       co_owner: {description: Another user who may cancel and delete the run. Repeatable.}
@@ -29,6 +31,21 @@ operations:
     request:
       application/x-protobuf: {schema: {description: A WorkflowPlan.}}
       application/gzip: {schema: {description: A WorkflowPlan in one gzip member.}}
+    reply: run.RunStatus
+  POST /v1/runs/{run}/tasks:
+    id: appendTask
+    summary: Adds a task to an open run. A repetition returns the same index.
+    query:
+      sources: {description: The ID of the upload that holds the task's sources.}
+    request:
+      application/x-protobuf: {schema: {description: A WorkflowPlan with one task and no settings.}}
+      application/gzip: {schema: {description: The same in one gzip member.}}
+    reply: run.AppendedTask
+  POST /v1/runs/{run}/close:
+    id: closeRun
+    summary: Lets an open run finish.
+    query:
+      expected_task_count: {type: integer, description: The request is refused unless the run has this many tasks.}
     reply: run.RunStatus
   POST /v1/runs/{run}/plan:
     id: revisePlan
