@@ -62,15 +62,10 @@ public final class RunManager {
       checkCapacity(cluster, created.getTaskCount());
     }
     RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMs);
-    TaskGraph graph = plan.build(created.getSettings());
     Run run =
-        cluster.addRun(
+        cluster.createRun(
             RunSnapshot.newBuilder()
                 .setHeader(header)
-                .addAllTasks(
-                    graph.getPlan().getTasksList().stream()
-                        .map(TaskStates::createInitialState)
-                        .toList())
                 .addHistory(
                     EpochEvent.newBuilder()
                         .setEpoch(FIRST_EPOCH)
@@ -78,7 +73,8 @@ public final class RunManager {
                         .setUser(created.getUser())
                         .setTimeMs(timeMs))
                 .build(),
-            graph);
+            plan,
+            created.getSettings());
     finishIfDone(run, timeMs);
     return header.getNumber();
   }

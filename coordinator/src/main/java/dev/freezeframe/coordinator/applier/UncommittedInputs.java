@@ -69,6 +69,9 @@ public final class UncommittedInputs {
     List<FileEntry> savedEntries =
         state.getCurrent().getResult().getSaved().getBundle().getEntriesList();
     for (int consumer : run.getGraph().getDependents(producer)) {
+      if (!run.hasUncommittedInputs(consumer)) {
+        continue;
+      }
       List<LocalOutputs> inputs = run.getTask(consumer).getCurrent().getUncommittedInputsList();
       for (LocalOutputs input : inputs) {
         if (input.getAttempt().getTask() != producer) {

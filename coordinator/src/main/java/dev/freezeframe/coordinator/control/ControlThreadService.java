@@ -1,9 +1,11 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.coordinator.applier.RecordCosts;
 import dev.freezeframe.coordinator.applier.RestartManager;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunFork;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ControlThread;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,16 +36,22 @@ import java.util.function.Supplier;
 /** Carries each request to the control thread and hands it to the current leader. */
 final class ControlThreadService implements CoordinatorService {
   private final ClusterState cluster;
+  private final RecordQueue records;
+  private final CoordinatorSettings settings;
   private final ControlThread thread;
   private final CoordinatorPorts ports;
   private final Supplier<Optional<Leader>> currentLeader;
 
   ControlThreadService(
       ClusterState cluster,
+      RecordQueue records,
+      CoordinatorSettings settings,
       ControlThread thread,
       CoordinatorPorts ports,
       Supplier<Optional<Leader>> currentLeader) {
     this.cluster = cluster;
+    this.records = records;
+    this.settings = settings;
     this.thread = thread;
     this.ports = ports;
     this.currentLeader = currentLeader;
@@ -57,6 +66,28 @@ final class ControlThreadService implements CoordinatorService {
         .thenComposeAsync(
             leader -> request.apply(leader.get().orElseThrow(RefusalException::createNotLeader)),
             thread);
+  }
+
+  private <T> CompletableFuture<T> callRun(String runId, BiFunction<Leader, Run, T> request) {
+    return awaitRunState(
+        runId, (leader, run) -> CompletableFuture.completedFuture(request.apply(leader, run)));
+  }
+
+  /** Passes the run to {@code request} once its committed records have been applied. */
+  private <T> CompletableFuture<T> awaitRunState(
+      String runId, BiFunction<Leader, Run, CompletableFuture<T>> request) {
+    return awaitLeader(
+        leader ->
+            records
+                .awaitRun(runId)
+                .thenCompose(
+                    _ ->
+                        request.apply(
+                            currentLeader
+                                .get()
+                                .filter(leader::equals)
+                                .orElseThrow(RefusalException::createNotLeader),
+                            cluster.getRun(runId))));
   }
 
   @Override
@@ -114,55 +145,67 @@ final class ControlThreadService implements CoordinatorService {
 
   @Override
   public CompletableFuture<CommandResult> executeCommand(
-      String run, EpochCommand command, Duration timeout) {
-    return awaitLeader(
-        leader -> new CommandExecution(leader, cluster.getRun(run), command, timeout).start());
+      String runId, EpochCommand command, Duration timeout) {
+    return awaitRunState(
+        runId, (leader, run) -> new CommandExecution(leader, run, command, timeout).start());
   }
 
   @Override
   public CompletableFuture<EpochEvent> previewRestart(String runId, RestartCommand restart) {
-    return callLeader(
-        leader -> {
-          Run run = cluster.getRun(runId);
+    return awaitRunState(
+        runId,
+        (leader, run) -> {
           RestartCommand proposed =
               restart.toBuilder().setCut(leader.freezes.collectEvidence(run, restart)).build();
-          return RestartManager.describePlan(run, RestartManager.planRestart(run, proposed))
-              .build();
+          return RecordCosts.isExpensive(run, proposed, settings.maxTasksPerStep())
+              ? describeRestartInBackground(cluster.forkRun(run), proposed)
+              : CompletableFuture.completedFuture(describeRestart(run, proposed));
         });
+  }
+
+  private CompletableFuture<EpochEvent> describeRestartInBackground(
+      Supplier<RunFork> fork, RestartCommand restart) {
+    return CompletableFuture.supplyAsync(
+            () -> describeRestart(fork.get().getRun(), restart), ports::executeInBackground)
+        .whenCompleteAsync((_, _) -> {}, thread);
+  }
+
+  private static EpochEvent describeRestart(Run run, RestartCommand restart) {
+    return RestartManager.describePlan(run, RestartManager.planRestart(run, restart)).build();
   }
 
   @Override
   public CompletableFuture<RunReport> awaitRun(
       String runId, Predicate<RunHeader> condition, Duration timeout) {
-    return awaitLeader(
-        leader ->
+    return awaitRunState(
+        runId,
+        (leader, run) ->
             leader
                 .waiters
-                .waitUntil(cluster.getRun(runId), run -> condition.test(run.getHeader()), timeout)
+                .waitUntil(run, _ -> condition.test(run.getHeader()), timeout)
                 .thenApply(leader::createReport));
   }
 
   @Override
   public CompletableFuture<RunReport> awaitInstallation(String runId, Duration timeout) {
-    return awaitLeader(
-        leader ->
+    return awaitRunState(
+        runId,
+        (leader, run) ->
             leader
                 .waiters
                 .waitUntil(
-                    cluster.getRun(runId),
-                    run -> leader.directives.getUnconfirmedWorkers(run).isEmpty(),
-                    timeout)
+                    run, _ -> leader.directives.getUnconfirmedWorkers(run).isEmpty(), timeout)
                 .thenApply(leader::createReport));
   }
 
   @Override
   public CompletableFuture<RunReport> getReport(String run) {
-    return callLeader(leader -> leader.createReport(cluster.getRun(run)));
+    return callRun(run, Leader::createReport);
   }
 
   @Override
   public CompletableFuture<RunView> getRun(String run) {
-    return callLeader(_ -> cluster.getRun(run).createView());
+    return callRun(run, (_, state) -> state.createView());
   }
 
   @Override

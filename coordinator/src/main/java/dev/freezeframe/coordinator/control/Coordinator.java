@@ -1,20 +1,14 @@
 package dev.freezeframe.coordinator.control;
 
-import dev.freezeframe.coordinator.applier.StateMachine;
 import dev.freezeframe.coordinator.state.ClusterState;
-import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.StateSnapshot;
 import dev.freezeframe.protocol.ControlThread;
-import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.WorkerFrame;
 import dev.freezeframe.protocol.WorkerId;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +24,7 @@ public final class Coordinator {
   private final ControlThread thread;
   private final CoordinatorPorts ports;
   private final ClusterState cluster = new ClusterState();
-  private final StateMachine stateMachine = new StateMachine(cluster);
+  private final RecordQueue records;
   private final CoordinatorService service;
   private final ClockStepDetector clockSteps;
 
@@ -44,7 +38,10 @@ public final class Coordinator {
     this.thread = thread;
     this.ports = ports;
     this.clockSteps = new ClockStepDetector(thread::getNanoTime);
-    this.service = new ControlThreadService(cluster, thread, ports, () -> leader);
+    this.records =
+        new RecordQueue(cluster, thread, ports::executeInBackground, settings.maxTasksPerStep());
+    this.service =
+        new ControlThreadService(cluster, records, settings, thread, ports, () -> leader);
   }
 
   public CoordinatorService getService() {
@@ -57,19 +54,10 @@ public final class Coordinator {
     if (leader.isPresent() && batch.getTerm() > leader.get().term) {
       onLeadershipStopped();
     }
-    Iterator<CompletableFuture<Long>> results =
-        leader.map(current -> current.proposals.takeResults(batch)).orElse(List.of()).iterator();
     clockSteps.onCommitted(batch);
-    for (LogRecord record : batch.getRecordsList()) {
-      CompletableFuture<Long> result =
-          results.hasNext() ? results.next() : new CompletableFuture<>();
-      try {
-        result.complete(stateMachine.applyRecord(record, batch));
-      } catch (RefusalException refusal) {
-        result.completeExceptionally(refusal);
-      }
-    }
-    cluster.finishBatch(batch);
+    leader.ifPresentOrElse(
+        current -> records.addBatch(batch, current.proposals.takeResults(batch)),
+        () -> records.applyBatch(batch));
   }
 
   /** Starts leading. Every entry of an earlier term must have been applied. */
@@ -83,6 +71,7 @@ public final class Coordinator {
 
   /** Stops leading, if this replica leads. */
   public void onLeadershipStopped() {
+    records.applyBacklogs();
     Optional<Leader> stopped = leader;
     leader = Optional.empty();
     stopped.ifPresent(Leader::stepDown);
@@ -110,6 +99,7 @@ public final class Coordinator {
   }
 
   public StateSnapshot takeSnapshot() {
+    records.applyBacklogs();
     return cluster.takeSnapshot();
   }
 

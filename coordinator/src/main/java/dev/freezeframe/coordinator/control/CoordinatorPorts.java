@@ -31,6 +31,13 @@ public interface CoordinatorPorts {
   /** See {@link Revalidator#reachVerdicts}. */
   void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached);
 
+  /**
+   * Runs a long computation, on another thread if there is one. An exception must stop the node.
+   */
+  default void executeInBackground(Runnable computation) {
+    computation.run();
+  }
+
   /** Returns the wall-clock time, which is only ever displayed. */
   long getWallTimeMs();
 }

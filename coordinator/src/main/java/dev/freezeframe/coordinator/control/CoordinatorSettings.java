@@ -10,13 +10,15 @@ import java.time.Duration;
  * @param minRelayedWorkerCount a run on fewer workers gets its directives by flat broadcast
  * @param pacedFramesPerInterval see {@link DesiredStatePublisher}
  * @param maxUnfinishedPlanBytes the limit on the serialized plans of all unfinished runs
+ * @param maxTasksPerStep more tasks are changed in slices, or off the control thread
  */
 public record CoordinatorSettings(
     Duration fenceTimeout,
     int relayGroupSize,
     int minRelayedWorkerCount,
     int pacedFramesPerInterval,
-    long maxUnfinishedPlanBytes) {
+    long maxUnfinishedPlanBytes,
+    int maxTasksPerStep) {
   public static final int DEFAULT_RELAY_GROUP_SIZE = 16;
   public static final int DEFAULT_MIN_RELAYED_WORKER_COUNT = 256;
 
@@ -25,8 +27,26 @@ public record CoordinatorSettings(
 
   public static final long DEFAULT_MAX_UNFINISHED_PLAN_BYTES = 1L << 30;
 
+  /** A few milliseconds of work. */
+  public static final int DEFAULT_MAX_TASKS_PER_STEP = 2048;
+
   /** A run takes several times its serialized plan in memory, and finished runs are kept too. */
   public static final int HEAP_BYTES_PER_PLAN_BYTE = 8;
+
+  public CoordinatorSettings(
+      Duration fenceTimeout,
+      int relayGroupSize,
+      int minRelayedWorkerCount,
+      int pacedFramesPerInterval,
+      long maxUnfinishedPlanBytes) {
+    this(
+        fenceTimeout,
+        relayGroupSize,
+        minRelayedWorkerCount,
+        pacedFramesPerInterval,
+        maxUnfinishedPlanBytes,
+        DEFAULT_MAX_TASKS_PER_STEP);
+  }
 
   public CoordinatorSettings(Duration fenceTimeout, int relayGroupSize, int minRelayedWorkerCount) {
     this(

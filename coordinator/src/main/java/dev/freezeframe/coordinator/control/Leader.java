@@ -59,7 +59,14 @@ final class Leader {
     waiters = new RunWaiters(cluster, thread);
     unconfirmedRuns = new UnconfirmedRuns(thread);
     submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
-    scheduler = new Scheduler(cluster, proposals, sessions, thread, settings.fenceTimeout());
+    scheduler =
+        new Scheduler(
+            cluster,
+            proposals,
+            sessions,
+            thread,
+            settings.fenceTimeout(),
+            settings.maxTasksPerStep());
     var publisher =
         new DesiredStatePublisher(
             cluster, sessions, thread, settings.pacedFramesPerInterval(), this::isUpstreamDelayed);

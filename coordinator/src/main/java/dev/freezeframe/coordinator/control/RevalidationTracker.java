@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -24,6 +25,9 @@ import java.util.Set;
 final class RevalidationTracker implements StateListener {
   /** The first tasks can execute while the verdicts on the others are being reached. */
   private static final int MAX_TASKS_PER_REQUEST = 256;
+
+  /** Each request would otherwise sort every task of a large run. */
+  private static final int MAX_SORTED_TASKS = 16 * MAX_TASKS_PER_REQUEST;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
@@ -51,6 +55,11 @@ final class RevalidationTracker implements StateListener {
 
   @Override
   public void onHeaderChanged(Run run, RunHeader previous) {
+    markChanged(run);
+  }
+
+  @Override
+  public void onManyTasksChanged(Run run, BitSet tasks) {
     markChanged(run);
   }
 
@@ -91,6 +100,7 @@ final class RevalidationTracker implements StateListener {
     List<Integer> tasks =
         run.listTasksWithDueVerdict()
             .filter(task -> RunStates.mayAdvance(run.getHeader(), task))
+            .limit(MAX_SORTED_TASKS)
             .boxed()
             .sorted(Comparator.comparingLong(run.getGraph()::getPriority).reversed())
             .limit(MAX_TASKS_PER_REQUEST)

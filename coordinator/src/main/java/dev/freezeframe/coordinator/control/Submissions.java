@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Admits plans and commits them in chunks, between which the records of other runs are committed.
@@ -47,7 +48,8 @@ final class Submissions {
   /**
    * A plan in chunks of about one log entry, with its size as in {@link TaskGraph#getPlanBytes}.
    */
-  record ChunkedPlan(List<List<TaskPlan>> chunks, long sizeBytes, List<CycleDemand> cycles) {
+  record ChunkedPlan(
+      List<List<TaskPlan>> chunks, long sizeBytes, List<CycleDemand> cycles, int maxChunkBytes) {
     int getTaskCount() {
       return chunks.stream().mapToInt(List::size).sum();
     }
@@ -58,6 +60,7 @@ final class Submissions {
     List<List<TaskPlan>> chunks = new ArrayList<>();
     long sizeBytes = plan.getSettings().getSerializedSize();
     int chunkBytes = 0;
+    int maxChunkBytes = 0;
     for (TaskPlan task : plan.getTasksList()) {
       if (chunks.isEmpty() || chunkBytes >= Proposals.TARGET_BATCH_BYTES) {
         chunks.add(new ArrayList<>());
@@ -66,8 +69,9 @@ final class Submissions {
       chunks.getLast().add(task);
       chunkBytes += task.getSerializedSize();
       sizeBytes += task.getSerializedSize();
+      maxChunkBytes = Math.max(maxChunkBytes, chunkBytes);
     }
-    return new ChunkedPlan(chunks, sizeBytes, CycleDemand.listDemands(plan));
+    return new ChunkedPlan(chunks, sizeBytes, CycleDemand.listDemands(plan), maxChunkBytes);
   }
 
   /** Returns the refusals that {@code next} replaces. */
@@ -135,16 +139,22 @@ final class Submissions {
   private CompletableFuture<Long> stagePlan(
       ChunkedPlan plan, Function<String, LogRecord.Builder> createLastRecord) {
     String submissionId = Long.toString(++lastSubmissionId);
-    List<LogRecord> records = new ArrayList<>();
+    List<Supplier<LogRecord>> records = new ArrayList<>();
     for (List<TaskPlan> chunk : plan.chunks()) {
       records.add(
-          LogRecord.newBuilder()
-              .setTasksStaged(
-                  TasksStaged.newBuilder().setSubmissionId(submissionId).addAllTasks(chunk))
-              .build());
+          () ->
+              LogRecord.newBuilder()
+                  .setTasksStaged(
+                      TasksStaged.newBuilder().setSubmissionId(submissionId).addAllTasks(chunk))
+                  .build());
     }
-    records.add(createLastRecord.apply(submissionId).build());
-    return reserveCapacity(plan.sizeBytes(), plan.getTaskCount(), commitInOrder(records));
+    records.add(() -> createLastRecord.apply(submissionId).build());
+    int maxQueuedCount =
+        plan.maxChunkBytes() > Proposals.MAX_UNSPLIT_RECORD_BYTES
+            ? 1
+            : ChunkWindow.MAX_UNCOMMITTED_CHUNKS;
+    return reserveCapacity(
+        plan.sizeBytes(), plan.getTaskCount(), commitInOrder(records, maxQueuedCount));
   }
 
   /** Only the leader checks this limit, since it depends on the replica's heap size. */
@@ -171,17 +181,15 @@ final class Submissions {
    * Returns the result of the last record. Only a few records are in the window's queue, so a small
    * plan does not wait for the whole of a large one.
    */
-  private CompletableFuture<Long> commitInOrder(List<LogRecord> records) {
+  private CompletableFuture<Long> commitInOrder(
+      List<Supplier<LogRecord>> records, int maxQueuedCount) {
     List<CompletableFuture<Long>> results = new ArrayList<>();
-    boolean hasLargeRecord =
-        records.stream()
-            .anyMatch(record -> record.getSerializedSize() > Proposals.MAX_UNSPLIT_RECORD_BYTES);
-    for (LogRecord record : records) {
-      int awaitedIndex = results.size() - (hasLargeRecord ? 1 : ChunkWindow.MAX_UNCOMMITTED_CHUNKS);
+    for (Supplier<LogRecord> record : records) {
+      int awaitedIndex = results.size() - maxQueuedCount;
       results.add(
           awaitedIndex < 0
-              ? window.commitRecord(record)
-              : results.get(awaitedIndex).thenCompose(_ -> window.commitRecord(record)));
+              ? window.commitRecord(record.get())
+              : results.get(awaitedIndex).thenCompose(_ -> window.commitRecord(record.get())));
     }
     return results.getLast();
   }

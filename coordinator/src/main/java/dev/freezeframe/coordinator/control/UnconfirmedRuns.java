@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,6 +61,11 @@ final class UnconfirmedRuns implements StateListener {
 
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
+    markChanged(run);
+  }
+
+  @Override
+  public void onManyTasksChanged(Run run, BitSet tasks) {
     markChanged(run);
   }
 

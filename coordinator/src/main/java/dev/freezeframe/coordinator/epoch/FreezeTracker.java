@@ -149,7 +149,7 @@ public final class FreezeTracker implements StateListener {
   public CutEvidence collectEvidence(Run run, RestartCommand restart) {
     CutEvidence.Builder evidence = CutEvidence.newBuilder().setEpoch(run.getHeader().getEpoch());
     Freeze freeze = freezes.get(run);
-    if (freeze != null) {
+    if (freeze != null && run.getGraph().hasChannels()) {
       SupersessionPlan.forRestart(
           run,
           restart,

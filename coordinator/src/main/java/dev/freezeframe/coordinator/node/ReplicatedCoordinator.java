@@ -135,6 +135,15 @@ final class ReplicatedCoordinator implements Closeable {
     }
 
     @Override
+    public void executeInBackground(Runnable computation) {
+      Thread.ofPlatform()
+          .name("coordinator-fork")
+          .daemon()
+          .uncaughtExceptionHandler(HaltingControlThread::haltNode)
+          .start(computation);
+    }
+
+    @Override
     public long getWallTimeMs() {
       return System.currentTimeMillis();
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +53,7 @@ final class RunSchedule {
   private final WorkerPool workers;
   private final RetryPlacement retries;
   private final Timers timers;
+  private final int maxTasksPerStep;
   private final Comparator<Integer> priorityOrder;
   private final Map<Requirements, ReadyQueue> queues = new LinkedHashMap<>();
 
@@ -60,6 +62,12 @@ final class RunSchedule {
   private PoolOccupancy poolOccupancy;
   private final SnapshotList<ActivityReport.Activity> activities = new SnapshotList<>(List.of());
   private final BitSet proposedTasks = new BitSet();
+
+  /** At least the tasks in {@link #queues}, where a search costs many cache misses. */
+  private final BitSet enqueuedTasks = new BitSet();
+
+  /** The tasks whose queue entries await {@link #synchronizeSlice}. */
+  private final BitSet outdatedTasks = new BitSet();
 
   /** Tasks whose superseded attempt may still execute, and so keeps its pool slot and job slot. */
   private final BitSet unreapedTasks = new BitSet();
@@ -78,7 +86,9 @@ final class RunSchedule {
   private long usedMilliCpus;
   private long claimedMilliCpus;
 
-  RunSchedule(Run run, WorkerPool workers, RetryPlacement retries, Timers timers) {
+  RunSchedule(
+      Run run, WorkerPool workers, RetryPlacement retries, Timers timers, int maxTasksPerStep) {
+    this.maxTasksPerStep = maxTasksPerStep;
     this.retries = retries;
     this.run = run;
     this.workers = workers;
@@ -100,15 +110,38 @@ final class RunSchedule {
   /** Updates the schedule for the tasks and dependencies that were added to the graph. */
   void synchronizeGraph() {
     int taskCount = run.getGraph().getTaskCount();
-    activities.addAll(
-        Collections.nCopies(
-            taskCount - activities.size(), ActivityReport.Activity.FETCHING_INPUTS));
+    activities.addCopies(taskCount - activities.size(), ActivityReport.Activity.FETCHING_INPUTS);
     waitGraph.clearComponents();
     poolOccupancy =
         countPoolTasks(
             Stream.concat(reservations.keySet().stream(), unreapedTasks.stream().boxed()));
-    for (int task = 0; task < taskCount; task++) {
+    if (taskCount <= maxTasksPerStep) {
+      IntStream.range(0, taskCount).forEach(this::synchronizeTask);
+    } else {
+      outdatedTasks.set(0, taskCount);
+      // Other runs must not take the capacity that these have.
+      run.getPlacedTasks().forEach(this::synchronizeTask);
+    }
+  }
+
+  /** The reservations of {@code tasks} must be up to date. */
+  void markOutdated(BitSet tasks) {
+    outdatedTasks.or(tasks);
+  }
+
+  /** Returns whether the queues may lack the most urgent task, so that none is taken from them. */
+  boolean isOutdated() {
+    return !outdatedTasks.isEmpty();
+  }
+
+  void synchronizeSlice() {
+    int[] tasks = outdatedTasks.stream().limit(maxTasksPerStep).toArray();
+    for (int task : tasks) {
+      outdatedTasks.clear(task);
       synchronizeTask(task);
+    }
+    if (!isOutdated()) {
+      forgetFailedSearches();
     }
   }
 
@@ -173,6 +206,7 @@ final class RunSchedule {
   }
 
   private void enqueueTask(int task) {
+    enqueuedTasks.set(task);
     Optional<TaskAbandoned> abandonment = RetryPlacement.findAbandonment(run, task);
     if (abandonment.isPresent()) {
       abandonments.put(task, abandonment.get());
@@ -198,6 +232,10 @@ final class RunSchedule {
   }
 
   private void dequeueTask(int task) {
+    if (!enqueuedTasks.get(task)) {
+      return;
+    }
+    enqueuedTasks.clear(task);
     abandonments.remove(task);
     ReadyQueue queue = queues.get(getRequirements(task));
     if (queue != null && queue.removeTask(task) && queue.isEmpty()) {
@@ -316,7 +354,7 @@ final class RunSchedule {
 
   /** Queues shrink with the backlog, so that no worker still has one when the others are idle. */
   boolean benefitsFromQueueing() {
-    if (!run.getGraph().hasQueueableTasks()) {
+    if (!run.getGraph().hasQueueableTasks() || isOutdated()) {
       return false;
     }
     long readyCount = queues.values().stream().mapToLong(ReadyQueue::getTaskCount).sum();
@@ -351,7 +389,7 @@ final class RunSchedule {
   }
 
   boolean hasReadyTasks() {
-    return !queues.isEmpty();
+    return !queues.isEmpty() && !isOutdated();
   }
 
   /** Returns the queues, ordered by the priority of their first tasks. */

@@ -31,6 +31,7 @@ import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
@@ -109,6 +110,7 @@ public final class Scheduler implements StateListener, SessionListener {
   private final Sessions sessions;
   private final ControlThread thread;
   private final Duration fenceTimeout;
+  private final int maxTasksPerStep;
   private final CoalescedAction pass;
   private final DeadlockResolver deadlocks;
   private final PartitionResolver partitions;
@@ -133,7 +135,9 @@ public final class Scheduler implements StateListener, SessionListener {
       Proposals proposals,
       Sessions sessions,
       ControlThread thread,
-      Duration fenceTimeout) {
+      Duration fenceTimeout,
+      int maxTasksPerStep) {
+    this.maxTasksPerStep = maxTasksPerStep;
     this.cluster = cluster;
     this.proposals = proposals;
     this.sessions = sessions;
@@ -161,7 +165,10 @@ public final class Scheduler implements StateListener, SessionListener {
     if (!RunStates.isFinished(run.getHeader())) {
       if (!schedules.containsKey(run)) {
         workers.toolchains.addRun(run);
-        schedules.put(run, new RunSchedule(run, workers, health.retries, this::scheduleBeforePass));
+        schedules.put(
+            run,
+            new RunSchedule(
+                run, workers, health.retries, this::scheduleBeforePass, maxTasksPerStep));
       }
       pass.request();
     }
@@ -211,6 +218,12 @@ public final class Scheduler implements StateListener, SessionListener {
   @Override
   public void onReadinessChanged(Run run, int task) {
     updateSchedule(run, schedule -> schedule.synchronizeTask(task));
+  }
+
+  @Override
+  public void onManyTasksChanged(Run run, BitSet tasks) {
+    updateSchedule(run, schedule -> schedule.deferral.requestUpdate());
+    updateSchedule(run, schedule -> schedule.markOutdated(tasks));
   }
 
   @Override
@@ -385,7 +398,20 @@ public final class Scheduler implements StateListener, SessionListener {
     return health.describeAvoidedMachines();
   }
 
+  /** The smallest run goes first, so that it does not wait for a large one. */
+  private void synchronizeSlice() {
+    schedules.values().stream()
+        .filter(RunSchedule::isOutdated)
+        .min(Comparator.comparingInt(schedule -> schedule.getRun().getGraph().getTaskCount()))
+        .ifPresent(
+            schedule -> {
+              schedule.synchronizeSlice();
+              pass.request();
+            });
+  }
+
   private void runPass() {
+    synchronizeSlice();
     placeReadyTasks();
     if (!workers.hasSuccessorOnEveryWorker() || isThrottled()) {
       proposals.flushDeferred();

@@ -90,24 +90,40 @@ public final class ClusterState {
   }
 
   public StateSnapshot takeSnapshot() {
-    ClusterSnapshot.Builder cluster =
-        ClusterSnapshot.newBuilder()
-            .setFormatVersion(StateSnapshot.FORMAT_VERSION)
-            .setLastRunNumber(lastRunNumber)
-            .setPartialRecord(partialRecord)
-            .addAllWorkers(workers.values())
-            .addAllDrainedMachines(drainedMachines.stream().map(MachineId::value).toList())
-            .addAllCommandIds(commandIds)
-            .addAllUsers(new TreeMap<>(users).values());
+    ClusterSnapshot.Builder cluster = describeCluster();
     stagedPlans.forEach(
-        (id, plan) ->
-            cluster.putStaged(
-                id,
-                plan.build(WorkflowSettings.getDefaultInstance()).getPlan().toBuilder()
-                    .clearSettings()
-                    .build()));
+        (id, staged) -> {
+          RunPlan plan = staged.build(WorkflowSettings.getDefaultInstance()).getPlan();
+          cluster.putStaged(id, plan.toBuilder().clearSettings().build());
+        });
     return new StateSnapshot(
         cluster.build(), runs.values().stream().map(Run::takeSnapshot).toList());
+  }
+
+  private ClusterSnapshot.Builder describeCluster() {
+    return ClusterSnapshot.newBuilder()
+        .setFormatVersion(StateSnapshot.FORMAT_VERSION)
+        .setLastRunNumber(lastRunNumber)
+        .setPartialRecord(partialRecord)
+        .addAllWorkers(workers.values())
+        .addAllDrainedMachines(drainedMachines.stream().map(MachineId::value).toList())
+        .addAllCommandIds(commandIds)
+        .addAllUsers(new TreeMap<>(users).values());
+  }
+
+  /**
+   * Captures the present state, without the other runs and the staged plans. The supplier restores
+   * it as a private copy, on any thread. That copy may edit the graph, but not append to it.
+   */
+  public Supplier<RunFork> forkRun(Run run) {
+    ClusterSnapshot cluster = describeCluster().build();
+    Supplier<RunSnapshot> snapshot = run.takeSnapshot();
+    TaskGraph graph = run.getGraph();
+    return () -> {
+      ClusterState copy = new ClusterState();
+      copy.restoreSnapshot(new StateSnapshot(cluster, List.of()));
+      return new RunFork(copy, copy.addRun(snapshot.get(), graph));
+    };
   }
 
   /** Keeps a step of the leaders' wall clock out of the running time and the age of every run. */
@@ -236,7 +252,15 @@ public final class ClusterState {
 
   /** Adds a run whose plan is that of {@code graph}. */
   public Run addRun(RunSnapshot snapshot, TaskGraph graph) {
-    Run run = new Run(snapshot, graph, listeners);
+    return addRun(new Run(snapshot, graph, new SnapshotList<>(snapshot.getTasksList()), listeners));
+  }
+
+  /** Adds a run with the header and history of {@code snapshot}, and the {@code staged} tasks. */
+  public Run createRun(RunSnapshot snapshot, TaskGraph.Builder staged, WorkflowSettings settings) {
+    return addRun(new Run(snapshot, staged.build(settings), staged.initialStates, listeners));
+  }
+
+  private Run addRun(Run run) {
     runs.put(run.getId(), run);
     activeRunsByNumber.put(run.getHeader().getNumber(), run);
     listeners.forEach(listener -> listener.onRunAdded(run));

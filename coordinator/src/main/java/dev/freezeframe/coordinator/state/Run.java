@@ -48,32 +48,41 @@ public final class Run {
   private static final Comparator<BatchId> LOG_ORDER =
       Comparator.comparingLong(BatchId::getTerm).thenComparingLong(BatchId::getSequence);
 
+  /** The listeners hear of a larger number of dependents in one call. */
+  private static final int MAX_SINGLY_ANNOUNCED_DEPENDENTS = 1024;
+
   private record AppliedCommand(long result, long fingerprint) {}
 
+  // A new field needs a line in adoptFork.
   private TaskGraph graph;
-  private final SnapshotList<TaskState> tasks;
-  private final SnapshotList<EpochEvent> history;
-  private final Map<String, AppliedCommand> appliedCommands = new HashMap<>();
+  private SnapshotList<TaskState> tasks;
+  private SnapshotList<EpochEvent> history;
+  private Map<String, AppliedCommand> appliedCommands = new HashMap<>();
   private final List<StateListener> listeners;
   private RunHeader header;
 
   private RunProgress progress;
   private final Map<WorkerId, WorkerPlacements> placementsByWorker = new LinkedHashMap<>();
-  private final BitSet tasksWithDiagnostics = new BitSet();
-  private final BitSet revalidatingTasks = new BitSet();
-  private final BitSet suspendedTasks = new BitSet();
-  private final BitSet tasksWithReadPaths = new BitSet();
-  private final OutputWriters outputWriters = new OutputWriters();
-  private final DeclaredOutputs declaredOutputs = new DeclaredOutputs();
+  private BitSet tasksWithDiagnostics = new BitSet();
+  private BitSet revalidatingTasks = new BitSet();
+  private BitSet suspendedTasks = new BitSet();
+  private BitSet tasksWithReadPaths = new BitSet();
+  private BitSet tasksWithUncommittedInputs = new BitSet();
+  private OutputWriters outputWriters = new OutputWriters();
+  private DeclaredOutputs declaredOutputs = new DeclaredOutputs();
 
   /** Also set for a restored run, whose snapshot does not say when its tasks last changed. */
   private boolean tasksChangedInBatch = true;
 
   private BatchId lastTaskChange = BatchId.getDefaultInstance();
 
-  Run(RunSnapshot snapshot, TaskGraph graph, List<StateListener> listeners) {
+  Run(
+      RunSnapshot snapshot,
+      TaskGraph graph,
+      SnapshotList<TaskState> tasks,
+      List<StateListener> listeners) {
     this.graph = graph;
-    this.tasks = new SnapshotList<>(snapshot.getTasksList());
+    this.tasks = tasks;
     this.history = new SnapshotList<>(snapshot.getHistoryList());
     snapshot
         .getCommandResultsMap()
@@ -90,8 +99,45 @@ public final class Run {
     }
   }
 
+  /** Takes over the state of {@code fork}. This run must not have changed since it was forked. */
+  public void adoptFork(RunFork fork) {
+    Run source = fork.getRun();
+    RunHeader previousHeader = header;
+    boolean isGraphChanged = !graph.equals(source.graph);
+    graph = source.graph;
+    tasks = source.tasks;
+    history = source.history;
+    appliedCommands = source.appliedCommands;
+    header = source.header;
+    progress = source.progress;
+    placementsByWorker.clear();
+    placementsByWorker.putAll(source.placementsByWorker);
+    tasksWithDiagnostics = source.tasksWithDiagnostics;
+    revalidatingTasks = source.revalidatingTasks;
+    suspendedTasks = source.suspendedTasks;
+    tasksWithReadPaths = source.tasksWithReadPaths;
+    tasksWithUncommittedInputs = source.tasksWithUncommittedInputs;
+    outputWriters = source.outputWriters;
+    declaredOutputs = source.declaredOutputs;
+    tasksChangedInBatch = true;
+    listeners.forEach(listener -> listener.onHeaderChanged(this, previousHeader));
+    for (int task : fork.announcedTasks.stream().toArray()) {
+      listeners.forEach(
+          listener -> listener.onTaskChanged(this, task, fork.previousTasks.get(task)));
+    }
+    listeners.forEach(listener -> listener.onManyTasksChanged(this, fork.changedTasks));
+    if (isGraphChanged) {
+      listeners.forEach(listener -> listener.onGraphChanged(this));
+    }
+  }
+
   private void indexNewTask(int task) {
-    indexTask(task, TaskState.getDefaultInstance(), _ -> {});
+    TaskState state = tasks.get(task);
+    if (!TaskStates.isUntouched(state)) {
+      indexTask(task, TaskState.getDefaultInstance(), _ -> {});
+    } else if (state.hasRevalidation()) {
+      revalidatingTasks.set(task);
+    }
     if (header.getIsOpen()) {
       declaredOutputs.addTask(task, graph.getTask(task));
     }
@@ -202,10 +248,16 @@ public final class Run {
   public void setTask(int task, TaskState.Builder next) {
     TaskState previous = tasks.set(task, next.build());
     tasksChangedInBatch = true;
-    indexTask(
-        task,
-        previous,
-        dependent -> listeners.forEach(listener -> listener.onReadinessChanged(this, dependent)));
+    if (graph.getDependentCount(task) <= MAX_SINGLY_ANNOUNCED_DEPENDENTS) {
+      indexTask(
+          task,
+          previous,
+          dependent -> listeners.forEach(listener -> listener.onReadinessChanged(this, dependent)));
+    } else {
+      BitSet dependents = new BitSet();
+      indexTask(task, previous, dependents::set);
+      listeners.forEach(listener -> listener.onManyTasksChanged(this, dependents));
+    }
     listeners.forEach(listener -> listener.onTaskChanged(this, task, previous));
   }
 
@@ -244,6 +296,7 @@ public final class Run {
                     .computeIfAbsent(placement.worker(), _ -> new WorkerPlacements())
                     .putPlacement(task, placement));
     tasksWithReadPaths.set(task, state.getCurrent().getReadPathIdsCount() > 0);
+    tasksWithUncommittedInputs.set(task, state.getCurrent().getUncommittedInputsCount() > 0);
     tasksWithDiagnostics.set(
         task,
         state.getPhase() == TaskState.Phase.FAILED
@@ -304,6 +357,10 @@ public final class Run {
   /** See {@link #isVerdictDue}. */
   public IntStream listTasksWithDueVerdict() {
     return revalidatingTasks.stream().filter(progress::haveDependenciesSucceeded);
+  }
+
+  public boolean hasUncommittedInputs(int task) {
+    return tasksWithUncommittedInputs.get(task);
   }
 
   public boolean hasSuspendedTasks() {

@@ -51,6 +51,21 @@ public final class SnapshotList<T> extends AbstractList<T> implements RandomAcce
     return getWritableChunk(size++ / CHUNK_SIZE).add(element);
   }
 
+  /** Appends {@code count} times {@code element}, in chunks that share their storage. */
+  public void addCopies(int count, T element) {
+    int expectedSize = size + count;
+    List<T> fullChunk = Collections.nCopies(CHUNK_SIZE, element);
+    while (size < expectedSize) {
+      if (size % CHUNK_SIZE == 0 && expectedSize - size >= CHUNK_SIZE) {
+        sharedChunks.set(chunks.size());
+        chunks.add(fullChunk);
+        size += CHUNK_SIZE;
+      } else {
+        add(element);
+      }
+    }
+  }
+
   @Override
   public int size() {
     return size;

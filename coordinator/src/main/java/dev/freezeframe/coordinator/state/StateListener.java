@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.state;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
+import java.util.BitSet;
 
 /**
  * Told of each change while a record is being applied. The record may have further changes to make,
@@ -20,6 +21,13 @@ public interface StateListener {
 
   /** The task's last dependency has succeeded, or one of them has been superseded since. */
   default void onReadinessChanged(Run run, int task) {}
+
+  /**
+   * Replaces {@link #onReadinessChanged} for a large number of tasks, and {@link #onTaskChanged}
+   * for those among them that have neither a placement, before or after, nor a channel. A listener
+   * must not keep {@code tasks}, nor visit all of them at once.
+   */
+  default void onManyTasksChanged(Run run, BitSet tasks) {}
 
   /** The run has gained {@code task}, on which no other task depends yet. */
   default void onTaskAppended(Run run, int task) {

@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
 import java.util.AbstractList;
@@ -53,8 +54,13 @@ public final class TaskGraph {
   public static final class Builder {
     private final TaskStore store = new TaskStore();
 
+    final SnapshotList<TaskState> initialStates = new SnapshotList<>(List.of());
+
     Builder addTasks(List<TaskPlan> added) {
-      added.forEach(store::appendTask);
+      for (TaskPlan task : added) {
+        store.appendTask(task);
+        initialStates.add(TaskStates.createInitialState(task));
+      }
       return this;
     }
 
@@ -69,7 +75,13 @@ public final class TaskGraph {
   }
 
   public TaskGraph(WorkflowPlan plan) {
-    this(plan.getSettings(), new Builder().addTasks(plan.getTasksList()).store);
+    this(plan.getSettings(), createStore(plan.getTasksList()));
+  }
+
+  private static TaskStore createStore(List<TaskPlan> tasks) {
+    TaskStore store = new TaskStore();
+    tasks.forEach(store::appendTask);
+    return store;
   }
 
   private TaskGraph(WorkflowSettings settings, TaskStore store) {

@@ -51,6 +51,11 @@ public final class TaskStates {
         : NEW_TASK;
   }
 
+  /** Returns whether the task is pending, and has not changed since it entered its run. */
+  static boolean isUntouched(TaskState state) {
+    return state.equals(state.hasRevalidation() ? UNDECIDED_TASK : NEW_TASK);
+  }
+
   /** Returns whether every attempt needs a verdict, which may add dependencies or tasks. */
   public static boolean extendsGraph(TaskPlan plan) {
     return plan.getEdge().hasDyndep() || plan.getEdge().hasExpansion();

@@ -48,14 +48,20 @@ final class TaskStore {
   long taskBytes;
   boolean hasChannels;
   boolean takesOneSlotPerTask = true;
-  private final Map<Requirements, Requirements> distinctRequirements = new HashMap<>();
+  private Requirements lastRequirements = Requirements.getDefaultInstance();
+  private final Map<Requirements, Requirements> distinctRequirements =
+      new HashMap<>(Map.of(lastRequirements, lastRequirements));
 
   /** Takes amortized constant time for each edge of {@code task}. */
   void appendTask(TaskPlan task) {
     int index = taskCount++;
     Node node = getOrCreateNode(index);
     node.plan = task;
-    node.requirements = distinctRequirements.computeIfAbsent(task.getRequirements(), key -> key);
+    // Most tasks have the requirements of their predecessor, and hashing a message is slow.
+    if (!task.getRequirements().equals(lastRequirements)) {
+      lastRequirements = distinctRequirements.computeIfAbsent(task.getRequirements(), key -> key);
+    }
+    node.requirements = lastRequirements;
     node.priority = task.getPriority();
     node.dependencyCount = task.getDependenciesCount();
     node.hasHighFanIn = FanIn.isHigh(task);
@@ -92,13 +98,24 @@ final class TaskStore {
   }
 
   private static Set<Integer> listOrderingDependencies(TaskPlan task) {
-    if (task.hasEdge() || task.getDependenciesCount() == 0) {
+    if (task.hasEdge() || (task.getNeedsCount() == 0 && hasInputPerDependency(task))) {
       return Set.of();
     }
     Set<Integer> ordering = new HashSet<>(task.getDependenciesList());
     task.getArtifactInputsList().forEach(input -> ordering.remove(input.getProducer()));
     ordering.addAll(task.getNeedsList());
     return ordering;
+  }
+
+  /** Recognizes the usual plan, whose first inputs name its dependencies in their order. */
+  private static boolean hasInputPerDependency(TaskPlan task) {
+    for (int index = 0; index < task.getDependenciesCount(); index++) {
+      if (index >= task.getArtifactInputsCount()
+          || task.getArtifactInputs(index).getProducer() != task.getDependencies(index)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A task of a submitted plan may refer to a later one. */

@@ -21,7 +21,12 @@ final class RunScheduleTest {
     var workers = new WorkerPool();
     RunSchedule.Timers timers = (_, _) -> {};
     var schedule =
-        new RunSchedule(run, workers, new MachineHealth(workers, timers).retries, timers);
+        new RunSchedule(
+            run,
+            workers,
+            new MachineHealth(workers, timers).retries,
+            timers,
+            /* maxTasksPerStep= */ 2048);
     ReadyQueue queue = schedule.findQueue(1).orElseThrow();
     log.finishTask(0, createFailure(Termination.Cause.EXIT_CODE));
     schedule.close();

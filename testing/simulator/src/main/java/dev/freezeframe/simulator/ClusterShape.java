@@ -37,13 +37,14 @@ record ClusterShape(int workerCount, int machineCount, int slotCount, boolean re
         /* uploadGracePeriod= */ Duration.ofSeconds(10));
   }
 
-  CoordinatorSettings createSettings() {
+  CoordinatorSettings createSettings(boolean hasSmallSteps) {
     return new CoordinatorSettings(
         FENCE_TIMEOUT,
         RELAY_GROUP_SIZE,
         relayed ? 1 : Integer.MAX_VALUE,
         // Otherwise so few workers would never be paced.
         /* pacedFramesPerInterval= */ 1,
-        CoordinatorSettings.DEFAULT_MAX_UNFINISHED_PLAN_BYTES);
+        CoordinatorSettings.DEFAULT_MAX_UNFINISHED_PLAN_BYTES,
+        hasSmallSteps ? 1 : CoordinatorSettings.DEFAULT_MAX_TASKS_PER_STEP);
   }
 }

@@ -9,6 +9,20 @@ import dev.freezeframe.worker.attempt.TaskExecution;
 interface Interceptor {
   Interceptor NONE = new Interceptor() {};
 
+  /** Slices every run, as if it were large. */
+  Interceptor SMALL_STEPS =
+      new Interceptor() {
+        @Override
+        public boolean hasSmallSteps() {
+          return true;
+        }
+      };
+
+  /** See {@link #SMALL_STEPS}. */
+  default boolean hasSmallSteps() {
+    return false;
+  }
+
   default LogRecord interceptProposal(LogRecord record) {
     return record;
   }

@@ -39,11 +39,11 @@ final class ReuseScenario implements SeededScenario, Interceptor {
   private boolean faulty = true;
 
   ReuseScenario(long seed, Interceptor interceptor) {
+    this.interceptor = interceptor;
     restartsWhileFrozen = seed >= FIRST_SUSPENSION_SEED;
     events = new EventQueue(seed);
     simulation = new Simulation(events, ClusterShape.generateShape(events), this);
     faults = new FaultInjector(simulation);
-    this.interceptor = interceptor;
     leaderCrashProbability = events.drawElement(List.of(0.0, 0.02, 0.1));
   }
 
@@ -59,6 +59,11 @@ final class ReuseScenario implements SeededScenario, Interceptor {
       faults.scheduleLeaderCrash();
     }
     return interceptor.interceptProposal(record);
+  }
+
+  @Override
+  public boolean hasSmallSteps() {
+    return interceptor.hasSmallSteps();
   }
 
   @Override

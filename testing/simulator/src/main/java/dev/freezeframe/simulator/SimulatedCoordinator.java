@@ -12,10 +12,13 @@ import dev.freezeframe.protocol.WorkerId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One start of a coordinator replica: the production {@link Coordinator} on simulated ports. */
 final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
+  private static final int MAX_FORK_MS = 400;
+
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final Coordinator coordinator;
@@ -28,7 +31,9 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   SimulatedCoordinator(Simulation simulation, String id) {
     this.simulation = simulation;
     process = new SimulatedProcess(simulation.events, id);
-    coordinator = new Coordinator(simulation.shape.createSettings(), process, this);
+    coordinator =
+        new Coordinator(
+            simulation.shape.createSettings(simulation.interceptor.hasSmallSteps()), process, this);
     maintenance =
         new StorageMaintenance(
             coordinator.getService(),
@@ -132,7 +137,17 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   }
 
   @Override
+  public void executeInBackground(Runnable computation) {
+    simulation.countEvent("runs forked");
+    process.schedule(simulation.events.drawDuration(MAX_FORK_MS), computation);
+  }
+
+  @Override
   public long getWallTimeMs() {
+    if (simulation.interceptor.hasSmallSteps()) {
+      // A step of the clock concerns every run, so no record could overtake another.
+      return TimeUnit.NANOSECONDS.toMillis(process.getNanoTime());
+    }
     // The wall clock jumps at every reading, so nothing can depend on it.
     return simulation.events.drawInt(0, 1_000_000_000);
   }

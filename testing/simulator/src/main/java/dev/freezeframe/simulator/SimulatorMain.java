@@ -50,6 +50,9 @@ public final class SimulatorMain implements Callable<Integer> {
       description = "Add stale results, earlier builds and graphs that grow.")
   boolean reuse;
 
+  @Option(names = "--small-steps", description = "Slice and fork every run, as if it were large.")
+  boolean smallSteps;
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new SimulatorMain())
@@ -69,12 +72,13 @@ public final class SimulatorMain implements Callable<Integer> {
   }
 
   private void runSeed(long seed) {
+    Interceptor interceptor = smallSteps ? Interceptor.SMALL_STEPS : Interceptor.NONE;
     SeededScenario scenario =
         storage || growth
-            ? new StorageScenario(seed, Interceptor.NONE, growth)
+            ? new StorageScenario(seed, interceptor, growth)
             : reuse
-                ? new ReuseScenario(seed, Interceptor.NONE)
-                : new RandomScenario(seed, Interceptor.NONE, contention);
+                ? new ReuseScenario(seed, interceptor)
+                : new RandomScenario(seed, interceptor, contention);
     if (trace) {
       scenario.enableTrace(System.out::println);
     }
