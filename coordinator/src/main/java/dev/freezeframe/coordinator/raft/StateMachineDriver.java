@@ -25,6 +25,12 @@ final class StateMachineDriver extends StateMachineAdapter {
   /** Added to each entry's size, so that many small entries also lead to a snapshot. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
+  /**
+   * Snapshots take this many times the bytes of the log. A start replays the log since the last
+   * one, which is several times slower per byte than loading the snapshot.
+   */
+  private static final int MAX_WRITE_AMPLIFICATION = 3;
+
   private final Node node;
   private final Leadership leadership;
   private final ReplicatedStateMachine stateMachine;
@@ -61,8 +67,8 @@ final class StateMachineDriver extends StateMachineAdapter {
         entries.done().run(Status.OK());
       }
     }
-    // Waiting for as much log as the last snapshot's size bounds the write amplification.
-    if (bytesSinceSnapshot >= Math.max(snapshotIntervalBytes, lastSnapshotBytes)) {
+    if (bytesSinceSnapshot
+        >= Math.max(snapshotIntervalBytes, lastSnapshotBytes / MAX_WRITE_AMPLIFICATION)) {
       bytesSinceSnapshot = 0;
       backgroundExecutor.execute(() -> node.snapshot(null));
     }

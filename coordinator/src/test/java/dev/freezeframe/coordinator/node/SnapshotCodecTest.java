@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.coordinator.state.StateSnapshot;
 import dev.freezeframe.protocol.ClusterSnapshot;
@@ -17,7 +18,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class SnapshotCodecTest {
-  private static final int VARIABLE_BYTES = 1 << 20;
+  private static final int VARIABLE_BYTES = SnapshotCodec.MAX_PART_BYTES / 16;
 
   @Test
   void largeRunIsWrittenInBoundedMessagesAndReadWhole() throws IOException {
@@ -32,12 +33,25 @@ class SnapshotCodecTest {
 
     byte[] content = output.toByteArray();
     assertThat(listMessageSizes(content))
-        .hasSize(4)
+        .hasSize(10)
         .allMatch(size -> size < SnapshotCodec.MAX_PART_BYTES);
     StateSnapshot restored = SnapshotCodec.readSnapshot(new ByteArrayInputStream(content));
     assertThat(restored.runs().stream().map(Supplier::get).toList())
         .withFailMessage("the restored runs differ")
         .isEqualTo(List.of(largeRun, smallRun));
+  }
+
+  @Test
+  void truncatedSnapshotIsRefused() throws IOException {
+    ClusterSnapshot cluster =
+        ClusterSnapshot.newBuilder().setFormatVersion(StateSnapshot.FORMAT_VERSION).build();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    SnapshotCodec.writeSnapshot(
+        new StateSnapshot(cluster, List.of(() -> createRun("r-1", 1))), output);
+    InputStream truncated = new ByteArrayInputStream(output.toByteArray(), 0, output.size() - 1);
+
+    assertThatThrownBy(() -> SnapshotCodec.readSnapshot(truncated))
+        .hasMessageContaining("ends within");
   }
 
   private static RunSnapshot createRun(String id, int taskCount) {
@@ -49,6 +63,7 @@ class SnapshotCodecTest {
           .getEndpointBuilder()
           .putVariables("symbols" + index, "x".repeat(VARIABLE_BYTES));
       run.addTasks(task);
+      run.getPlanBuilder().addTasksBuilder().setCommand(index + "x".repeat(VARIABLE_BYTES));
     }
     return run.build();
   }
