@@ -476,15 +476,17 @@ final class RunSchedule {
   /** Returns the attempts that wait for a message, in {@code receive} or by polling. */
   Stream<DeadlockResolver.Receiver> getWaitingReceivers() {
     return reservations.entrySet().stream()
-        .filter(
-            entry ->
-                switch (activities.get(entry.getKey())) {
-                  case RECEIVING, POLLING -> true;
-                  default -> false;
-                })
+        .filter(entry -> isWaitingReceiver(entry.getKey()))
         .map(
             entry ->
                 new DeadlockResolver.Receiver(this, entry.getKey(), entry.getValue().worker()));
+  }
+
+  boolean isWaitingReceiver(int task) {
+    return switch (activities.get(task)) {
+      case RECEIVING, POLLING -> true;
+      default -> false;
+    };
   }
 
   SchedulingView createView(Map<WorkerId, List<WorkerId>> unreachablePeers) {

@@ -88,11 +88,18 @@ final class WorkerClaims {
       }
       if (idleCheckCount++ == 0) {
         occupants = listOccupants(claimedWorkers);
-      } else if (idleCheckCount > timeoutCheckCount) {
+      } else if (idleCheckCount > timeoutCheckCount
+          || (idleCheckCount > INITIAL_TIMEOUT_CHECK_COUNT && areAllOccupantsWaiting())) {
         expiredWorkers.addAll(claimedWorkers);
         expiredOccupants = listOccupants(expiredWorkers);
         releaseClaims(0);
       }
+    }
+
+    /** A longer timeout does not help if they wait for a task that the claim excludes. */
+    private boolean areAllOccupantsWaiting() {
+      return occupants.stream()
+          .allMatch(occupant -> occupant.schedule().isWaitingReceiver(occupant.task()));
     }
 
     private List<Occupant> listOccupants(Set<WorkerId> occupiedWorkers) {
