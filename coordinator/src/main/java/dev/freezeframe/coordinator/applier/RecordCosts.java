@@ -53,7 +53,9 @@ public final class RecordCosts {
   /** Stops at the limit. Receivers do not count, since a live task is announced in any case. */
   private static boolean hasMoreDescendants(
       TaskGraph graph, List<Integer> roots, int maxTaskCount) {
-    Deque<Integer> frontier = new ArrayDeque<>(roots);
+    Deque<Integer> frontier = new ArrayDeque<>();
+    // The applier refuses a record that names an unknown task.
+    roots.stream().filter(graph::hasTask).forEach(frontier::add);
     BitSet visited = new BitSet();
     int descendantCount = 0;
     while (!frontier.isEmpty() && descendantCount <= maxTaskCount) {

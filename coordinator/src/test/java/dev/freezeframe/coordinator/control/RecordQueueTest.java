@@ -10,6 +10,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.StateListener;
 import dev.freezeframe.coordinator.state.StateSnapshot;
 import dev.freezeframe.protocol.AttemptAssigned;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.BatchId;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.Incarnation;
@@ -80,6 +81,14 @@ class RecordQueueTest {
                 .setWorkerFenced(leader.getRun("r-1").getTask(1).getCurrent().getWorker()));
 
     assertThat(List.of(restart, fence)).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void lossOfAnUnknownTaskIsRefusedAsOnAFollower() {
+    AttemptId unknown = AttemptId.newBuilder().setRun("r-1").setTask(99).setNumber(1).build();
+
+    assertThat(commitRecord(LogRecord.newBuilder().setRun("r-1").setArtifactsLost(unknown)))
+        .isCompletedExceptionally();
   }
 
   @Test
