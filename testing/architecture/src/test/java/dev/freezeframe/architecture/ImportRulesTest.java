@@ -171,7 +171,7 @@ class ImportRulesTest {
                         belongToAnyOf(
                             CompletableFuture.class,
                             CompletionStage.class,
-                            // Other threads read the indexes that graph versions share.
+                            // See onlyTheTaskStoreSharesMapsWithOtherThreads.
                             ConcurrentHashMap.class,
                             Executor.class,
                             TimeUnit.class)))
@@ -180,6 +180,18 @@ class ImportRulesTest {
         .callMethod(CompletableFuture.class, "get")
         .orShould()
         .callMethod(CompletableFuture.class, "join")
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void onlyTheTaskStoreSharesMapsWithOtherThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPatterns(PROTOCOL_LOGIC))
+        .and()
+        .doNotHaveFullyQualifiedName("dev.freezeframe.coordinator.state.TaskStore")
+        .should()
+        .dependOnClassesThat(belongToAnyOf(ConcurrentHashMap.class))
         .check(PRODUCTION_CLASSES);
   }
 
