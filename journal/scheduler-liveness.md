@@ -66,3 +66,11 @@ Two things went wrong on the way. A claim counts toward the run's share, so anot
 before the claimant; claimed workers are now offered to their claimants first. And a queue that had claimed one worker searched only the
 workers that had just gained capacity for its second claim, which it then made late and with a longer timeout: 87 small tasks finished in a minute
 that has room for 240 (simulated).
+
+**Claimants took turns.** One simulator seed in 5,500 made no progress for two minutes. Waiting receivers held memory on both workers, and about ten
+queues of large tasks claimed each worker one after the other, for 10 s each, while the small sender that the receivers waited for would have fitted.
+The first guess, that the timeouts had grown to 160 s, was wrong: limiting them to 10 s changed nothing. An expiry now applies to every claimant that would wait for the same attempts.
+That alone changed nothing either, because a claimant listed those attempts while it still had no claim, and so watched an empty list. With both fixes the seed's last task ends at 55 s.
+
+**A restarted run went last.** With more runs than slots, all waiting runs use no CPU, and they were served in the order in which they had become unfinished.
+A failed run that was restarted therefore waited behind 27 later ones (one seed in 1,500). The oldest run now wins a tie.

@@ -424,7 +424,10 @@ public final class Scheduler implements StateListener, SessionListener {
     claims.placeClaimants(this::placeChosenTask);
     Queue<Candidate> candidates =
         new PriorityQueue<>(
-            Comparator.comparingLong(candidate -> candidate.schedule.getChargedMilliCpus()));
+            Comparator.<Candidate>comparingLong(
+                    candidate -> candidate.schedule.getChargedMilliCpus())
+                .thenComparingLong(
+                    candidate -> candidate.schedule.getRun().getHeader().getNumber()));
     for (RunSchedule schedule : schedules.values()) {
       RunHeader header = schedule.getRun().getHeader();
       if (RunStates.isRunning(header)) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Keeps smaller tasks from starving large ones. A task that fits nowhere when its turn comes
@@ -26,6 +27,7 @@ import java.util.Set;
 final class WorkerClaims {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final long INITIAL_TIMEOUT_CHECK_COUNT = 10;
+  private static final long MAX_TIMEOUT_CHECK_COUNT = Integer.MAX_VALUE;
 
   /** The timeout grows with each new try, so that it comes to exceed the duration of any task. */
   private static final int TIMEOUT_GROWTH_FACTOR = 4;
@@ -78,22 +80,54 @@ final class WorkerClaims {
 
     void checkProgress() {
       if (!expiredOccupants.stream().allMatch(Occupant::holdsResource)) {
-        timeoutCheckCount *= TIMEOUT_GROWTH_FACTOR;
+        timeoutCheckCount =
+            Math.min(timeoutCheckCount * TIMEOUT_GROWTH_FACTOR, MAX_TIMEOUT_CHECK_COUNT);
         expiredOccupants = List.of();
         expiredWorkers.forEach(worker -> workers.markCapacityIncreased(workers.getMachine(worker)));
         expiredWorkers.clear();
       }
-      if (claimedWorkers.isEmpty() || !occupants.stream().allMatch(Occupant::holdsResource)) {
+      if (claimedWorkers.isEmpty()) {
+        // The occupants are listed at the first check that finds a claim.
+        idleCheckCount = 0;
+        return;
+      }
+      if (!occupants.stream().allMatch(Occupant::holdsResource)) {
         idleCheckCount = 0;
       }
       if (idleCheckCount++ == 0) {
         occupants = listOccupants(claimedWorkers);
       } else if (idleCheckCount > timeoutCheckCount
           || (idleCheckCount > INITIAL_TIMEOUT_CHECK_COUNT && areAllOccupantsWaiting())) {
+        long sharedCheckCount =
+            areAllOccupantsWaiting() ? MAX_TIMEOUT_CHECK_COUNT : timeoutCheckCount;
         expiredWorkers.addAll(claimedWorkers);
         expiredOccupants = listOccupants(expiredWorkers);
         releaseClaims(0);
+        claimants.values().stream()
+            .filter(other -> other.timeoutCheckCount <= sharedCheckCount)
+            .forEach(other -> other.shareExpiry(occupants));
       }
+    }
+
+    /**
+     * Gives up the workers on which this claimant too would wait for {@code unchanged}. Claimants
+     * that took turns would otherwise keep a worker unused for the sum of their timeouts.
+     */
+    private void shareExpiry(List<Occupant> unchanged) {
+      List<Occupant> blocking =
+          unchanged.stream()
+              .filter(
+                  occupant ->
+                      !expiredWorkers.contains(occupant.worker())
+                          && !workers.canTake(occupant.worker(), queue.requirements)
+                          && occupant.isForMemory() == lacksMemory(occupant.worker()))
+              .toList();
+      blocking.forEach(occupant -> expiredWorkers.add(occupant.worker()));
+      expiredOccupants = Stream.concat(expiredOccupants.stream(), blocking.stream()).toList();
+    }
+
+    private boolean lacksMemory(WorkerId worker) {
+      return !workers.hasMemoryFor(worker, queue.requirements);
     }
 
     /** A longer timeout does not help if they wait for a task that the claim excludes. */
@@ -105,7 +139,7 @@ final class WorkerClaims {
     private List<Occupant> listOccupants(Set<WorkerId> occupiedWorkers) {
       List<Occupant> listed = new ArrayList<>();
       for (WorkerId worker : occupiedWorkers) {
-        boolean isForMemory = !workers.hasMemoryFor(worker, queue.requirements);
+        boolean isForMemory = lacksMemory(worker);
         for (RunSchedule other : schedules) {
           other.getRun().getPlacements(worker).keySet().stream()
               .map(task -> new Occupant(other, task, worker, isForMemory))

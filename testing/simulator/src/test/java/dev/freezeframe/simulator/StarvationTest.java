@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +83,44 @@ final class StarvationTest {
             IntStream.range(0, SMALL_TASK_COUNT)
                 .filter(task -> small.getTask(task).getPhase() == TaskState.Phase.SUCCEEDED))
         .hasSizeGreaterThan(200);
+  }
+
+  @Test
+  void claimsOfManyLargeTasksExpireTogether() {
+    // This run uses more CPUs than the claims count for, so the claimants have the first turn.
+    for (int task = 0; task < 2; task++) {
+      scenario.addTask(computeFor(10_000)).setRequirements(createRequirements(2000, 3));
+    }
+    scenario.addTask(computeFor(5));
+    scenario.addTask(computeFor(1)).addDependencies(2).setRequirements(createRequirements(1000, 1));
+    scenario.startRun();
+    Scenario large = scenario.createAnotherRun();
+    for (int task = 0; task < 20; task++) {
+      large.addTask(computeFor(1)).setRequirements(createRequirements(1000 + task, 4));
+    }
+    large.startRun();
+
+    scenario.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(scenario.getTask(3).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
+  }
+
+  @Test
+  void restartedRunStartsBeforeLaterRuns() {
+    scenario.addTask(
+        attempt -> List.of(attempt.getNumber() == 1 ? new Instruction.Fail() : computeFor(1)));
+    scenario.startRun();
+    scenario.awaitState(RunHeader.State.FAILED);
+    for (int index = 0; index < 40; index++) {
+      Scenario later = scenario.createAnotherRun();
+      later.addTask(computeFor(10));
+      later.startRun();
+    }
+
+    scenario.executeCommand(Commands.createRestart(0));
+    scenario.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(scenario.getHeader().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
   }
 
   /** The tasks take one to two times {@code seconds}, so that they never end together. */
