@@ -24,6 +24,7 @@ import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,9 @@ final class ControlThreadService implements CoordinatorService {
   private final ControlThread thread;
   private final CoordinatorPorts ports;
   private final Supplier<Optional<Leader>> currentLeader;
+
+  /** The end of each run's latest unfinished preview. Confined to the control thread. */
+  private final Map<Run, CompletableFuture<Boolean>> previewEndsByRun = new HashMap<>();
 
   ControlThreadService(
       ClusterState cluster,
@@ -158,16 +162,26 @@ final class ControlThreadService implements CoordinatorService {
           RestartCommand proposed =
               restart.toBuilder().setCut(leader.freezes.collectEvidence(run, restart)).build();
           return RecordCosts.isExpensive(run, proposed, settings.maxTasksPerStep())
-              ? describeRestartInBackground(cluster.forkRun(run), proposed)
+              ? describeRestartInBackground(run, proposed)
               : CompletableFuture.completedFuture(describeRestart(run, proposed));
         });
   }
 
+  /** The previews of one run take turns, since each holds a copy of it. */
   private CompletableFuture<EpochEvent> describeRestartInBackground(
-      Supplier<RunFork> fork, RestartCommand restart) {
-    return CompletableFuture.supplyAsync(
-            () -> describeRestart(fork.get().getRun(), restart), ports::executeInBackground)
-        .whenCompleteAsync((_, _) -> {}, thread);
+      Run run, RestartCommand restart) {
+    Supplier<RunFork> fork = cluster.forkRun(run);
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    return Optional.ofNullable(previewEndsByRun.put(run, end))
+        .orElseGet(() -> CompletableFuture.completedFuture(true))
+        .thenApplyAsync(
+            _ -> describeRestart(fork.get().getRun(), restart), ports::executeInBackground)
+        .whenCompleteAsync(
+            (_, _) -> {
+              previewEndsByRun.remove(run, end);
+              end.complete(true);
+            },
+            thread);
   }
 
   private static EpochEvent describeRestart(Run run, RestartCommand restart) {

@@ -7,7 +7,9 @@ import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerId;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -17,6 +19,7 @@ import java.util.function.Consumer;
 final class SingleReplica implements CoordinatorPorts {
   private final ManualControlThread thread = new ManualControlThread();
   private final Coordinator coordinator;
+  private final Queue<Runnable> backgroundComputations = new ArrayDeque<>();
 
   SingleReplica(CoordinatorSettings settings) {
     coordinator = new Coordinator(settings, thread, this);
@@ -25,6 +28,12 @@ final class SingleReplica implements CoordinatorPorts {
 
   Coordinator getCoordinator() {
     return coordinator;
+  }
+
+  /** Returns the computations that wait for the test to run them, once the leader is idle. */
+  Queue<Runnable> getBackgroundComputations() {
+    thread.runDueActions();
+    return backgroundComputations;
   }
 
   <T> T getResult(CompletableFuture<T> future) {
@@ -49,6 +58,11 @@ final class SingleReplica implements CoordinatorPorts {
   @Override
   public void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached) {
     throw new IllegalStateException("a scripted result has no observations to revalidate");
+  }
+
+  @Override
+  public void executeInBackground(Runnable computation) {
+    backgroundComputations.add(computation);
   }
 
   @Override
