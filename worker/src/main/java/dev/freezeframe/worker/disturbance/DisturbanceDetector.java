@@ -139,17 +139,16 @@ public final class DisturbanceDetector {
     this.policy = policy;
   }
 
-  /** Begins a stop, or continues the current one, which is {@code signaled} if it uses SIGSTOP. */
-  public void beginStop(boolean signaled) {
+  /** Begins a stop, or continues the current one. */
+  public void beginStop(boolean mayUseCgroup) {
     if (currentStop.isEmpty()) {
       checkTimerExpiry();
       currentStop = Optional.of(new Stop());
-      currentStop.get().usesCgroup = !signaled;
+      currentStop.get().usesCgroup = mayUseCgroup;
     }
-    currentStop.get().signaled |= signaled;
   }
 
-  /** Records that the current stop, if any, uses SIGSTOP after all. */
+  /** Records that the current stop, if any, has used SIGSTOP. */
   public void recordSignal() {
     currentStop.ifPresent(stop -> stop.signaled = true);
   }

@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.disturbance.StopObservers.Observer;
-import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.util.List;
 import java.util.Optional;
@@ -26,9 +25,9 @@ public record Inspection(
     boolean includesClocks,
     boolean followsStall,
     DelayPolicy policy) {
-  /** Returns the findings if {@code summaries} prove that there are none. Does not block. */
-  public Optional<Findings> inspectSummaries(List<ProcessSummary> summaries) {
-    return includesTimers || summaries.stream().anyMatch(StopObservers::mayBeObserver)
+  /** Returns the findings if nothing has to be examined. Does not block. */
+  public Optional<Findings> findTrivialFindings() {
+    return includesTimers || signaled
         ? Optional.empty()
         : Optional.of(new Findings(this, Optional.empty()));
   }

@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.disturbance;
 
 import dev.freezeframe.worker.linux.BlockingCall;
-import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import java.util.Comparator;
 import java.util.List;
@@ -34,21 +33,7 @@ final class StopObservers {
     parentPids = processes.stream().map(StoppedProcess::getParentPid).collect(Collectors.toSet());
   }
 
-  /**
-   * Returns false only for a process that no rule of {@link #findObserver} can match, given that
-   * only the worker traces it. That spares most short stops the inspection, which opens procfs
-   * files on another thread.
-   */
-  static boolean mayBeObserver(ProcessSummary process) {
-    if ((process.caughtSignals() >>> (SIGCONT - 1) & 1) == 1) {
-      return true;
-    }
-    ProgramKind kind =
-        ProgramKind.classifySystemPath(StoppedProcess.readLink(process.pid(), "exe"));
-    return kind == ProgramKind.SHELL ? process.isParent() : !kind.ignoresTime();
-  }
-
-  /** A stop through a cgroup is not {@code signaled}, unless a debugger has joined it. */
+  /** A stop is {@code signaled} only for a debugger, or for a thread that cannot be traced. */
   Optional<Observer> findObserver(boolean signaled) {
     if (!signaled) {
       return Optional.empty();

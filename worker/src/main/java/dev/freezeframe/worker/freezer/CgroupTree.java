@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.freezer;
 
 import dev.freezeframe.worker.linux.ProcessTags;
-import dev.freezeframe.worker.linux.ReadBuffer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -32,8 +31,8 @@ public final class CgroupTree implements Closeable {
     return delegatedDirectory.resolve("freezeframe-" + tags.getWatchdogTag());
   }
 
-  public CgroupFreezer createFreezer(String name, ReadBuffer buffer) throws IOException {
-    return new CgroupFreezer(Files.createDirectories(directory.resolve(name)), directory, buffer);
+  public CgroupFreezer createFreezer(String name) throws IOException {
+    return new CgroupFreezer(Files.createDirectories(directory.resolve(name)));
   }
 
   /** Deletes a cgroup that has no processes, along with its descendants. */

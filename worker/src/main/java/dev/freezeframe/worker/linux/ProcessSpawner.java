@@ -1,10 +1,6 @@
 package dev.freezeframe.worker.linux;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,8 +20,6 @@ public final class ProcessSpawner {
       "/usr/bin:/bin:/usr/sbin:/sbin:" + System.getenv().getOrDefault("PATH", "/usr/local/bin");
 
   private static final int PR_SET_CHILD_SUBREAPER = 36;
-  private static final int WNOHANG = 1;
-  private static final int STOPPED_STATUS = 0x7f;
 
   private static @Nullable ProcessSpawner instance;
 
@@ -72,18 +66,9 @@ public final class ProcessSpawner {
       List<Integer> pids = buffer.readPids(childrenFile);
       pids.removeIf(pid -> ownedChildren.containsKey(pid) || isProcessBuilderChild(pid));
       // An orphan that exited after the read has left children that the list lacks.
-      if (!pids.removeIf(ProcessSpawner::tryReap)) {
+      if (pids.isEmpty() || !pids.removeIf(new Ptrace()::tryReapExited)) {
         return pids;
       }
-    }
-  }
-
-  /** The wait also reports a trap of an orphan that one of the worker's threads traces. */
-  private static boolean tryReap(int pid) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment status = arena.allocate(JAVA_INT);
-      return SystemCall.WAIT4.tryInvoke(pid, status.address(), WNOHANG) != 0
-          && (status.get(JAVA_INT, 0) & 0xff) != STOPPED_STATUS;
     }
   }
 

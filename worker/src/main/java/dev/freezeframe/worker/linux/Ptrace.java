@@ -6,19 +6,27 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
-import java.util.OptionalInt;
 
 /**
  * The ptrace requests of one tracer thread, whose exit kills its tracees. A tracee can be killed at
- * any time, so a request that changes it reports no error, and {@link #findExitSignal} finds it.
+ * any time, so a request that changes it reports no error, and {@link #pollEvent} finds it.
  */
 public final class Ptrace {
+  /** The wait status of a tracee. */
+  public sealed interface Event {}
+
+  /** The tracee has ended and awaits {@link #reapThread}. {@code signal} is 0 after an exit. */
+  public record Exit(int signal) implements Event {}
+
+  /** The ID names no tracee: another thread has reaped it, or an exec has changed or taken it. */
+  public record Vanished() implements Event {}
+
   /**
    * Why a tracee has stopped.
    *
    * @param code the {@code si_code} of {@code signal}
    */
-  public record Trap(int signal, int code) {
+  public record Trap(int signal, int code) implements Event {
     private static final int SIGTRAP = 5;
     private static final int SYSTEM_CALL_CODE = SIGTRAP | 0x80;
     private static final int PTRACE_EVENT_STOP = 128;
@@ -58,12 +66,17 @@ public final class Ptrace {
   private static final int WEXITED = 4;
   private static final int WNOWAIT = 0x1000000;
 
-  /** {@code __WNOTHREAD | __WALL}: any thread that the calling thread traces. */
-  private static final int OWN_TRACEES = 0x60000000;
+  private static final int WNOTHREAD = 0x20000000;
+  private static final int WALL = 0x40000000;
 
-  private static final int EXIT_OPTIONS = WEXITED | WNOHANG | OWN_TRACEES;
+  /** A tracer gets traps without asking for them. The status stays in place for the next wait. */
+  private static final int EVENT_OPTIONS = WEXITED | WNOWAIT | WALL | WNOTHREAD;
+
   private static final int CLD_EXITED = 1;
   private static final int CLD_DUMPED = 3;
+  private static final int CLD_TRAPPED = 4;
+  private static final int SIGNAL_MASK = 0x7f;
+  private static final long WORKER_PID = ProcessHandle.current().pid();
   private static final int SIGNAL_INFO_BYTES = 128;
   private static final int CODE_OFFSET = 8;
   private static final int STATUS_OFFSET = 24;
@@ -85,9 +98,12 @@ public final class Ptrace {
     return sendRequest(PTRACE_SEIZE, threadId, PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL);
   }
 
-  /** Makes the tracee trap before it next returns to user mode. */
-  public void interruptThread(int threadId) {
-    sendRequest(PTRACE_INTERRUPT, threadId, 0);
+  /**
+   * Makes the tracee trap before it next returns to user mode. Returns false if {@code threadId} is
+   * no tracee of the calling thread.
+   */
+  public boolean tryInterrupt(int threadId) {
+    return sendRequest(PTRACE_INTERRUPT, threadId, 0);
   }
 
   /** Delivers {@code signal} unless it is 0, and also traps at each system call. */
@@ -100,11 +116,42 @@ public final class Ptrace {
     return sendRequest(PTRACE_DETACH, threadId, signal);
   }
 
-  /** Unlike a wait, this is unaffected by the waits of the worker's other threads. */
-  public Optional<Trap> readTrap(int threadId) {
+  /** Returns the tracee's current status, or nothing if it has neither trapped nor ended. */
+  public Optional<Event> pollEvent(int threadId) {
+    return tryWait(threadId, EVENT_OPTIONS | WNOHANG)
+        ? decodeEvent(threadId)
+        : Optional.of(new Vanished());
+  }
+
+  /** Like {@link #pollEvent}, but blocks until there is an event or a {@link WaitInterrupter}. */
+  public Optional<Event> waitForEvent(int threadId) {
+    return tryWait(threadId, EVENT_OPTIONS) ? decodeEvent(threadId) : pollEvent(threadId);
+  }
+
+  private boolean tryWait(int threadId, int options) {
+    return SystemCall.WAITID.tryInvokeOnce(P_PID, threadId, signalInfo.address(), options, 0) == 0;
+  }
+
+  private Optional<Event> decodeEvent(int threadId) {
+    int code = signalInfo.get(JAVA_INT, CODE_OFFSET);
+    int status = signalInfo.get(JAVA_INT, STATUS_OFFSET);
+    if (isExitCode(code)) {
+      return Optional.of(new Exit(code == CLD_EXITED ? 0 : status));
+    }
+    if (code != CLD_TRAPPED) {
+      return Optional.empty();
+    }
+    if (status > SIGNAL_MASK) {
+      // The status of a trap that delivers no signal equals its code.
+      return Optional.of(new Trap(status & SIGNAL_MASK, status));
+    }
     return sendRequest(PTRACE_GETSIGINFO, threadId, signalInfo.address())
-        ? Optional.of(new Trap(signalInfo.get(JAVA_INT, 0), signalInfo.get(JAVA_INT, CODE_OFFSET)))
+        ? Optional.of(new Trap(status, signalInfo.get(JAVA_INT, CODE_OFFSET)))
         : Optional.empty();
+  }
+
+  private static boolean isExitCode(int code) {
+    return code >= CLD_EXITED && code <= CLD_DUMPED;
   }
 
   public Optional<Registers> readRegisters(int threadId) {
@@ -119,19 +166,19 @@ public final class Ptrace {
   }
 
   /**
-   * Returns the signal that has ended the tracee, or 0 if it has exited. One that has already been
-   * reaped counts as killed.
+   * Reaps a child or tracee of any thread of the worker if it has ended, and returns whether it is
+   * gone. A plain wait would also consume the status of a trap.
    */
-  public OptionalInt findExitSignal(int threadId) {
-    if (SystemCall.WAITID.tryInvoke(P_PID, threadId, signalInfo.address(), EXIT_OPTIONS | WNOWAIT)
-        < 0) {
-      return OptionalInt.of(Signal.KILL.getNumber());
+  public boolean tryReapExited(int threadId) {
+    int options = WEXITED | WNOHANG | WALL;
+    if (!tryWait(threadId, options | WNOWAIT)) {
+      return true;
     }
-    int code = signalInfo.get(JAVA_INT, CODE_OFFSET);
-    if (code < CLD_EXITED || code > CLD_DUMPED) {
-      return OptionalInt.empty();
+    boolean exited = isExitCode(signalInfo.get(JAVA_INT, CODE_OFFSET));
+    if (exited) {
+      tryWait(threadId, options);
     }
-    return OptionalInt.of(code == CLD_EXITED ? 0 : signalInfo.get(JAVA_INT, STATUS_OFFSET));
+    return exited;
   }
 
   /**
@@ -143,14 +190,14 @@ public final class Ptrace {
         threadId == pid
             && new ProcessTable()
                 .readStatus(pid)
-                .filter(status -> status.parentPid() == ProcessHandle.current().pid())
+                .filter(status -> status.parentPid() == WORKER_PID)
                 .isPresent();
     if (!workerChild) {
-      SystemCall.WAITID.tryInvoke(P_PID, threadId, signalInfo.address(), EXIT_OPTIONS);
+      tryReapExited(threadId);
     }
   }
 
   private static boolean sendRequest(int request, int threadId, long data) {
-    return SystemCall.PTRACE.tryInvoke(request, threadId, 0, data) == 0;
+    return SystemCall.PTRACE.tryInvokeOnce(request, threadId, 0, data, 0) == 0;
   }
 }

@@ -16,9 +16,6 @@ public final class ReadBuffer {
   /** procfs ends a read early only if the next record does not fit, and records are short. */
   private static final int FULL_CHUNK_BYTES = CHUNK_BYTES - 64;
 
-  private static final int FIELDS_BETWEEN_PARENT_AND_THREAD_COUNT = 15;
-  private static final int FIELDS_BETWEEN_THREAD_COUNT_AND_CAUGHT_SIGNALS = 13;
-
   private final MemorySegment chunk = Arena.ofAuto().allocate(CHUNK_BYTES);
   private byte[] content = new byte[CHUNK_BYTES];
   private int length;
@@ -30,7 +27,7 @@ public final class ReadBuffer {
     return new String(content, 0, length, UTF_8);
   }
 
-  /** Reads a {@code children} or {@code cgroup.threads} file. */
+  /** Reads a {@code children} file. */
   public List<Integer> readPids(Descriptor file) throws ErrnoException {
     loadContent(file, 0);
     List<Integer> pids = new ArrayList<>();
@@ -40,31 +37,13 @@ public final class ReadBuffer {
     return pids;
   }
 
-  /** Reads a {@code stat} file. */
-  public ProcessStatus readStatus(Descriptor file) throws ErrnoException {
-    loadContent(file, 0);
-    // The command name may contain spaces and parentheses, so fields count from its end.
-    position = length - 1;
-    while (content[position] != ')') {
-      position--;
-    }
-    char state = (char) content[position + 2];
-    position += 4;
-    int parentPid = parseField();
-    skipFields(FIELDS_BETWEEN_PARENT_AND_THREAD_COUNT);
-    int threadCount = parseField();
-    skipFields(FIELDS_BETWEEN_THREAD_COUNT_AND_CAUGHT_SIGNALS);
-    return new ProcessStatus(state, parentPid, threadCount, parseField());
-  }
-
-  /** Reads a {@code status} file, which is slower than {@code stat} but never waits for an exec. */
+  /** Reads a {@code status} file, which unlike {@code stat} never waits for an exec. */
   public ProcessStatus readLongStatus(Descriptor file) throws ErrnoException {
     String text = readText(file, 0);
     return new ProcessStatus(
         text.charAt(findValue(text, "\nState:\t")),
         (int) parseValue(text, "\nPPid:\t", 10),
-        (int) parseValue(text, "\nThreads:\t", 10),
-        (int) parseValue(text, "\nSigCgt:\t", 16) & Integer.MAX_VALUE);
+        (int) parseValue(text, "\nThreads:\t", 10));
   }
 
   private static int findValue(String text, String label) {
@@ -74,32 +53,6 @@ public final class ReadBuffer {
   private static long parseValue(String text, String label, int radix) {
     int start = findValue(text, label);
     return Long.parseUnsignedLong(text, start, text.indexOf('\n', start), radix);
-  }
-
-  /** Reads a {@code syscall} file, which holds a number and arguments, or the word "running". */
-  public ChildWait readChildWait(Descriptor file) throws ErrnoException {
-    loadContent(file, 0);
-    if (content[0] == 'r') {
-      return ChildWait.UNKNOWN;
-    }
-    int number = parseField();
-    if (number != SystemCall.WAIT4.getNumber()) {
-      return number == SystemCall.WAITID.getNumber() ? ChildWait.POSSIBLY_STOPS : ChildWait.NONE;
-    }
-    skipFields(2);
-    return new String(content, position, length - position, UTF_8).startsWith("0x0 ")
-        ? ChildWait.EXITS_ONLY
-        : ChildWait.POSSIBLY_STOPS;
-  }
-
-  private void skipFields(int fieldCount) {
-    int end = position;
-    for (int remainingCount = fieldCount; remainingCount > 0 && end < length; end++) {
-      if (content[end] == ' ') {
-        remainingCount--;
-      }
-    }
-    position = end;
   }
 
   private int parseField() {

@@ -9,7 +9,8 @@ public enum Signal {
   PIPE(13),
   CHILD(17),
   CONTINUE(18),
-  STOP(19);
+  STOP(19),
+  URGENT(23);
 
   private final int number;
 

@@ -17,7 +17,15 @@ record SignalMask(long bits) {
   static final SignalMask ASYNCHRONOUS =
       new SignalMask(~IntStream.of(4, 5, 7, 8, 11).mapToLong(signal -> 1L << (signal - 1)).sum());
 
+  private static final int SIG_UNBLOCK = 1;
   private static final int SIG_SETMASK = 2;
+
+  static void unblockInCurrentThread(Signal signal) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(JAVA_LONG, 1L << (signal.getNumber() - 1));
+      SystemCall.RT_SIGPROCMASK.tryInvoke(SIG_UNBLOCK, mask.address(), 0, Long.BYTES);
+    }
+  }
 
   /** Makes this the mask of the calling thread, and returns the previous one. */
   SignalMask applyToCurrentThread() throws ErrnoException {

@@ -134,6 +134,11 @@ enum SystemCall {
     return result != -1 ? result : tryInvoke(first, second, third, fourth, fifth);
   }
 
+  /** The fastest form. Returns -1 after any failure, including {@code EINTR}. */
+  long tryInvokeOnce(long first, long second, long third, long fourth, long fifth) {
+    return Libc.invokeSystemCall(number, first, second, third, fourth, fifth);
+  }
+
   long invoke(long... arguments) throws ErrnoException {
     return checkResult(tryInvoke(arguments));
   }

@@ -4,19 +4,16 @@ import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.disturbance.KnownProgramTraits;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
-import dev.freezeframe.worker.freezer.CombinedFreezer;
-import dev.freezeframe.worker.freezer.KernelWaits;
-import dev.freezeframe.worker.freezer.SignalFreezer;
-import dev.freezeframe.worker.freezer.TracingFreezer;
+import dev.freezeframe.worker.freezer.TaskFreezer;
 import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.ParentThread;
-import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.WaitStatus;
+import dev.freezeframe.worker.tracer.StopHooks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,11 +33,13 @@ import org.slf4j.LoggerFactory;
 final class LinuxSandbox implements Sandbox {
   private static final Logger LOGGER = LoggerFactory.getLogger(LinuxSandbox.class);
 
-  /** Long enough for a command to have started its processes, or to have finished. */
+  /** A command that ends sooner, and is never stopped, needs no tracer thread. */
   private static final Duration STOP_PREPARATION_DELAY = Duration.ofSeconds(1);
 
   /** How long an attached command waits for the end of a sandbox that is exiting. */
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration BLOCKED_CALL_POLL_INTERVAL = Duration.ofMillis(10);
 
   private static final int SIGNAL_EXIT_CODE_BASE = 128;
 
@@ -71,7 +70,7 @@ final class LinuxSandbox implements Sandbox {
   private final long tag;
   private final SandboxSetup setup;
   private final SchedulingPolicy policy;
-  private final TracingFreezer freezer;
+  private final TaskFreezer freezer;
   private final TracingHold tracingHold;
   private final StopInspector inspector;
   private final Consumer<SandboxExit> exitListener;
@@ -83,7 +82,11 @@ final class LinuxSandbox implements Sandbox {
   /** Present from the end of the setup until the remaining processes are killed. */
   private volatile Optional<Processes> processes = Optional.empty();
 
-  private Optional<StopRequest> stopRequest = Optional.empty();
+  private volatile Optional<StopRequest> stopRequest = Optional.empty();
+
+  /** Present from the preparation of a thaw until that thaw, or until the next stop request. */
+  private Optional<CompletableFuture<TaskFreezer.Examination>> examination = Optional.empty();
+
   private Optional<BackgroundMonitor> backgroundMonitor = Optional.empty();
 
   /** What the sandbox reports if the worker kills it. */
@@ -97,7 +100,7 @@ final class LinuxSandbox implements Sandbox {
   private Optional<Runnable> thawListener = Optional.empty();
   private boolean startRequested;
   private boolean killRequested;
-  private boolean stopConfirmedByFreezer;
+  private int pendingThawCount;
   private volatile boolean needsThaw;
 
   LinuxSandbox(
@@ -117,23 +120,17 @@ final class LinuxSandbox implements Sandbox {
     this.setup = setup;
     this.policy = policy;
     this.exitListener = exitListener;
-    ReadBuffer buffer = supervisor.getBuffer();
+    String command = attacher.getSpecification().command();
+    freezer =
+        new TaskFreezer(
+            this::listRootPids,
+            cgroupFreezer,
+            new KnownProgramTraits(command),
+            attachments,
+            StopHooks.NONE);
     inspector =
         new StopInspector(
-            this,
-            supervisor.getLoop(),
-            attacher.getSpecification().command(),
-            cgroupFreezer.isEmpty());
-    SignalFreezer.RootSource rootSource = () -> listRootPids(buffer);
-    freezer =
-        new TracingFreezer(
-            cgroupFreezer.isPresent()
-                ? new CombinedFreezer(
-                    cgroupFreezer.get(), rootSource, buffer, inspector::recordSignal)
-                : supervisor.coverUntaggedOrphans(new SignalFreezer(rootSource, buffer)),
-            () -> listPids(new ProcessTable()),
-            new KnownProgramTraits(attacher.getSpecification().command()),
-            attachments);
+            this, supervisor.getLoop(), command, cgroupFreezer.isPresent(), freezer::hasSignaled);
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 
@@ -152,7 +149,7 @@ final class LinuxSandbox implements Sandbox {
               if (phase == Phase.STARTED) {
                 inspector.beginStop();
               }
-              beginStop(listener);
+              beginStop(listener, /* acceptsBlockedCalls= */ true);
             });
   }
 
@@ -250,6 +247,23 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
+  public void waitForBlockedCalls(Duration timeout) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      List<String> calls = stopRequest.map(StopRequest::describeBlockedCalls).orElse(List.of());
+      if (calls.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new IOException(
+            "the task's files can still change, because calls have not returned within %d s: %s"
+                .formatted(timeout.toSeconds(), String.join(", ", calls)));
+      }
+      Thread.sleep(BLOCKED_CALL_POLL_INTERVAL);
+    }
+  }
+
+  @Override
   public void flushLog() {
     outputFiles.log().flush();
   }
@@ -339,9 +353,7 @@ final class LinuxSandbox implements Sandbox {
         || stopRequest.isPresent()
         || tracingHold.isHeld()
         || !inspector.tryCompleteInspection()
-        || (phase == Phase.STARTED
-            && !freezer.tryPrepareThaw(
-                inspector.planThaw(), supervisor.getLoop(), this::executeIfPermitted))) {
+        || (phase == Phase.STARTED && !tryPrepareThaw())) {
       return;
     }
     if (phase == Phase.READY) {
@@ -360,26 +372,56 @@ final class LinuxSandbox implements Sandbox {
     // A stall that has just ended has not delayed this sandbox any further.
     supervisor.detectStall();
     needsThaw = false;
-    stopConfirmedByFreezer = false;
+    supervisor.getUntaggedOrphans().releaseOrphans(this);
     if (phase == Phase.READY) {
       changePhase(Phase.STARTED);
       setup.startCommand();
       commandStarted.complete(true);
       supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
     } else {
-      if (inspector.endStop(freezer.findInterruption(), freezer.getExtendedThreadIds())
-          && freezer.canThaw()) {
-        freezer.thaw();
-      } else {
-        killProcesses(/* stopped= */ true);
-      }
+      thawOrDiscard();
     }
     inspector.updateHold();
     reportThaw();
   }
 
+  /** Returns whether the calls have been examined. Otherwise the thaw is tried again after that. */
+  private boolean tryPrepareThaw() {
+    if (examination.isEmpty()) {
+      examination = Optional.of(freezer.prepareThaw(inspector.planThaw()));
+      var _ =
+          examination
+              .get()
+              .thenRun(() -> supervisor.getLoop().submitAction(this::executeIfPermitted));
+    }
+    return examination.get().isDone();
+  }
+
+  private void thawOrDiscard() throws IOException {
+    TaskFreezer.Examination result = examination.orElseThrow().join();
+    examination = Optional.empty();
+    if (!inspector.endStop(freezer.findInterruption(), result.extendedThreadIds())
+        || !result.canThaw()) {
+      killProcesses(/* stopped= */ true);
+      return;
+    }
+    pendingThawCount++;
+    var _ =
+        freezer
+            .thaw()
+            .whenComplete(
+                (_, _) ->
+                    supervisor
+                        .getLoop()
+                        .submitAction(
+                            () -> {
+                              pendingThawCount--;
+                              reportThaw();
+                            }));
+  }
+
   private void reportThaw() {
-    if (!needsThaw && !killRequested) {
+    if (!needsThaw && pendingThawCount == 0 && !killRequested) {
       thawListener.ifPresent(Runnable::run);
       thawListener = Optional.empty();
     }
@@ -417,65 +459,12 @@ final class LinuxSandbox implements Sandbox {
     }
   }
 
-  /** From now on the freezer's last walk may not describe the processes. */
-  void beginTracing() {
-    stopConfirmedByFreezer = false;
-    inspector.beginTracing();
-  }
-
   StopInspector getInspector() {
     return inspector;
   }
 
   boolean isStartedAndStopped() {
     return phase == Phase.STARTED && stopRequest.filter(StopRequest::isConfirmed).isPresent();
-  }
-
-  Optional<List<ProcessSummary>> summarizeStop() {
-    return stopConfirmedByFreezer ? freezer.summarizeStop() : Optional.empty();
-  }
-
-  boolean pollStop() throws IOException {
-    if (isControlledByFreezer() && !freezer.pollStop()) {
-      return false;
-    }
-    stopConfirmedByFreezer = isControlledByFreezer();
-    supervisor.getWatchdog().disarmSandbox(tag);
-    return true;
-  }
-
-  /**
-   * If the watchdog would kill this sandbox within {@code delayNanos}, tries to exempt it although
-   * its stop is not confirmed.
-   */
-  void tryExemptFromWatchdog(long delayNanos) throws IOException {
-    if (!supervisor.getWatchdog().isKillDueWithin(tag, delayNanos)) {
-      return;
-    }
-    if (isControlledByFreezer()) {
-      if (!freezer.preventExecution()) {
-        return;
-      }
-      for (int pid : listPids(new ProcessTable())) {
-        if (KernelWaits.mayWaitForFileServer(pid, supervisor.getBuffer())) {
-          return;
-        }
-      }
-    }
-    supervisor.getWatchdog().disarmSandbox(tag);
-  }
-
-  boolean isWaitingForCpu() {
-    return freezer.isWaitingForCpu();
-  }
-
-  boolean verifyStop() throws IOException {
-    if (!isControlledByFreezer() || freezer.verifyStop()) {
-      return true;
-    }
-    stopConfirmedByFreezer = false;
-    supervisor.getWatchdog().tryArm(tag);
-    return false;
   }
 
   /** Lets the parent thread adapt to what the shell has become, once that cannot change. */
@@ -501,7 +490,7 @@ final class LinuxSandbox implements Sandbox {
         .submitAction(
             () -> {
               if (!needsThaw) {
-                beginStop(listener);
+                beginStop(listener, /* acceptsBlockedCalls= */ false);
               }
             });
   }
@@ -538,11 +527,6 @@ final class LinuxSandbox implements Sandbox {
       }
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** The start pipe or a debugger holds the command by itself, whatever procfs shows. */
-  private boolean isControlledByFreezer() {
-    return phase == Phase.STARTED && !tracingHold.isHeld();
   }
 
   private List<Integer> listRootPids(ReadBuffer buffer) throws IOException {
@@ -599,29 +583,31 @@ final class LinuxSandbox implements Sandbox {
     return new SubreaperScope(supervisor, orphanTag -> orphanTag == tag);
   }
 
-  private void prepareStop() throws IOException {
+  private void prepareStop() {
     if (phase == Phase.STARTED && !needsThaw) {
       freezer.prepareStop();
     }
   }
 
-  private void beginStop(StopListener listener) throws IOException {
+  private void beginStop(StopListener listener, boolean acceptsBlockedCalls) {
     if (killRequested || phase == Phase.EXITING || phase == Phase.EXITED) {
       return;
     }
     cancelStop();
-    stopConfirmedByFreezer = false;
-    var request = new StopRequest(this, listener);
+    var request = new StopRequest(this, freezer, supervisor, tag, listener, acceptsBlockedCalls);
     stopRequest = Optional.of(request);
+    examination = Optional.empty();
     needsThaw = true;
-    supervisor.getStopPoller().addRequest(request);
-    if (isControlledByFreezer()) {
-      freezer.beginStop();
+    if (phase == Phase.STARTED) {
+      request.stopProcesses();
+    } else {
+      // The start pipe holds the command.
+      request.onStopped(List.of());
     }
   }
 
   private void cancelStop() {
-    stopRequest.ifPresent(supervisor.getStopPoller()::removeRequest);
+    stopRequest.ifPresent(StopRequest::cancelRequest);
     stopRequest = Optional.empty();
   }
 

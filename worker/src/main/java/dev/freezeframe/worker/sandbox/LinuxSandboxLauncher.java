@@ -91,7 +91,9 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   @Override
   public SandboxCapabilities getCapabilities() {
     return new SandboxCapabilities(
-        cgroups.isPresent() ? "cgroup" : "signal", setupSpawner.usesNamespaces(), overlaysEnabled);
+        cgroups.isPresent() ? "ptrace+cgroup" : "ptrace",
+        setupSpawner.usesNamespaces(),
+        overlaysEnabled);
   }
 
   @Override
@@ -205,8 +207,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     try (var input = Descriptor.openNullDevice();
         var connection = handler.isPresent() ? handlerThreads.startHandler(handler.get()) : null) {
       if (cgroups.isPresent()) {
-        cgroup =
-            Optional.of(cgroups.get().createFreezer(Long.toString(tag), supervisor.getBuffer()));
+        cgroup = Optional.of(cgroups.get().createFreezer(Long.toString(tag)));
       }
       SandboxSetup setup =
           setupSpawner.createSandbox(

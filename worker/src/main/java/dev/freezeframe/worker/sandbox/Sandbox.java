@@ -4,6 +4,7 @@ import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -90,6 +91,13 @@ public interface Sandbox {
 
   /** Kills every process, whether stopped or not. */
   void kill();
+
+  /**
+   * Blocks while threads of the stopped task are in calls that can still change its files.
+   *
+   * @throws IOException with the names of the calls that remain after {@code timeout}
+   */
+  void waitForBlockedCalls(Duration timeout) throws IOException, InterruptedException;
 
   /** Blocks until the log file holds everything that the processes have written so far. */
   void flushLog();

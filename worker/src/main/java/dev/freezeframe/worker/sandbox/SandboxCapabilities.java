@@ -3,7 +3,7 @@ package dev.freezeframe.worker.sandbox;
 /**
  * What a launcher can do on its machine.
  *
- * @param freezerName {@code signal} or {@code cgroup}
+ * @param freezerName {@code ptrace} or {@code ptrace+cgroup}
  * @param namespaces whether sandboxes have their own mount and PID namespaces
  * @param overlays whether a specification may contain {@link OverlayMount}s
  */

@@ -6,7 +6,6 @@ import dev.freezeframe.worker.disturbance.DisturbanceDetector;
 import dev.freezeframe.worker.disturbance.Findings;
 import dev.freezeframe.worker.disturbance.Inspection;
 import dev.freezeframe.worker.linux.EventLoop;
-import dev.freezeframe.worker.linux.ProcessSummary;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ThreadPriority;
 import dev.freezeframe.worker.tracer.ThawPolicy;
@@ -67,7 +66,8 @@ final class StopInspector {
   private final LinuxSandbox sandbox;
   private final EventLoop loop;
   private final DisturbanceDetector detector;
-  private final boolean usesSignals;
+  private final boolean hasCgroup;
+  private final BooleanSupplier hasSignaled;
   private long confirmationCount;
   private boolean inspecting;
   private boolean watchingTimers;
@@ -95,11 +95,18 @@ final class StopInspector {
     long sampledNanos = startNanos;
   }
 
-  StopInspector(LinuxSandbox sandbox, EventLoop loop, String command, boolean usesSignals) {
+  /** {@code hasSignaled} tells whether the current stop has used SIGSTOP. */
+  StopInspector(
+      LinuxSandbox sandbox,
+      EventLoop loop,
+      String command,
+      boolean hasCgroup,
+      BooleanSupplier hasSignaled) {
     this.sandbox = sandbox;
     this.loop = loop;
     this.detector = new DisturbanceDetector(command);
-    this.usesSignals = usesSignals;
+    this.hasCgroup = hasCgroup;
+    this.hasSignaled = hasSignaled;
   }
 
   void setPolicy(DelayPolicy policy) {
@@ -113,17 +120,7 @@ final class StopInspector {
 
   void beginStop() {
     currentHold = Optional.empty();
-    detector.beginStop(usesSignals);
-  }
-
-  /** With either freezer, a signal holds the process to which a debugger attaches. */
-  void beginTracing() {
-    detector.beginStop(/* signaled= */ true);
-  }
-
-  /** The cgroup freezer signals the processes that have left their cgroup. */
-  void recordSignal() {
-    detector.recordSignal();
+    detector.beginStop(hasCgroup);
   }
 
   ThawPolicy planThaw() {
@@ -173,7 +170,6 @@ final class StopInspector {
     hold.sampledNanos = nowNanos;
     inspectInBackground(
         detector.planRunningInspection(nowNanos),
-        Optional.empty(),
         findings -> {
           detector.recordRunningDelay(
               findings, isLong ? Duration.ofNanos(nowNanos - startNanos) : Duration.ZERO, isLong);
@@ -191,7 +187,6 @@ final class StopInspector {
     applyEvidence();
     inspectInBackground(
         inspection,
-        Optional.empty(),
         findings -> {
           detector.recordRunningDelay(findings, length, /* isLong= */ true);
           applyEvidence();
@@ -313,6 +308,9 @@ final class StopInspector {
    * {@link LinuxSandbox#executeIfPermitted} is called.
    */
   boolean tryCompleteInspection() {
+    if (hasSignaled.getAsBoolean()) {
+      detector.recordSignal();
+    }
     if (!inspecting) {
       detector.planInspection().ifPresent(this::startInspection);
     }
@@ -320,18 +318,14 @@ final class StopInspector {
   }
 
   private void startInspection(Inspection inspection) {
-    Optional<List<ProcessSummary>> summaries = sandbox.summarizeStop();
-    Optional<Findings> immediate = summaries.flatMap(inspection::inspectSummaries);
+    Optional<Findings> immediate = inspection.findTrivialFindings();
     if (immediate.isPresent()) {
       detector.recordFindings(immediate.get());
       return;
     }
     inspecting = true;
-    Optional<List<Integer>> pids =
-        summaries.map(list -> list.stream().map(ProcessSummary::pid).toList());
     inspectInBackground(
         inspection,
-        pids,
         findings -> {
           inspecting = false;
           detector.recordFindings(findings);
@@ -339,8 +333,7 @@ final class StopInspector {
         });
   }
 
-  private void inspectInBackground(
-      Inspection inspection, Optional<List<Integer>> pids, Consumer<Findings> onInspected) {
+  private void inspectInBackground(Inspection inspection, Consumer<Findings> onInspected) {
     var result = new CompletableFuture<Findings>();
     // The timeout excludes the time in the queue, which belongs to other tasks.
     var _ =
@@ -348,8 +341,7 @@ final class StopInspector {
             .completeAsync(
                 () -> {
                   var _ = result.orTimeout(INSPECTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-                  return inspection.inspectProcesses(
-                      pids.orElseGet(() -> sandbox.listPids(new ProcessTable())));
+                  return inspection.inspectProcesses(sandbox.listPids(new ProcessTable()));
                 },
                 EXECUTOR)
             .exceptionally(inspection::describeFailure)

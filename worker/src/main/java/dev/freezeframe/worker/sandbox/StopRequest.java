@@ -1,7 +1,10 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.linux.ProcessStatus;
+import dev.freezeframe.worker.freezer.BlockedCall;
+import dev.freezeframe.worker.freezer.TaskFreezer;
+import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.watchdog.Watchdog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -13,10 +16,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reports the progress of one {@link Sandbox#requestStop} to its listener. */
-final class StopRequest {
+/**
+ * Reports the progress of one {@link Sandbox#requestStop} to its listener and to the watchdog. Runs
+ * on the event loop, to which it moves the freezer's calls.
+ */
+final class StopRequest implements TaskFreezer.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(StopRequest.class);
   private static final Duration DIAGNOSIS_INTERVAL = Duration.ofMillis(200);
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
   /** Half of the default grace period of the watchdog. */
   private static final Duration MAX_EXEMPTION_LEAD_TIME = Duration.ofMillis(1500);
@@ -41,18 +49,40 @@ final class StopRequest {
 
   private final long requestNanos = System.nanoTime();
   private final LinuxSandbox sandbox;
+  private final TaskFreezer freezer;
+  private final Supervisor supervisor;
+  private final EventLoop loop;
+  private final Watchdog watchdog;
+  private final long tag;
   private final StopListener listener;
+  private final boolean acceptsBlockedCalls;
   private long nextDiagnosisNanos = requestNanos + DIAGNOSIS_INTERVAL.toNanos();
   private StopListener.@Nullable DelayReason reportedReason;
+  private volatile List<BlockedCall> blockedCalls = List.of();
   private boolean confirmed;
+  private boolean cancelled;
+  private boolean checkScheduled;
+  private boolean exemptionPending;
 
-  StopRequest(LinuxSandbox sandbox, StopListener listener) {
+  /** Changes whenever an answer of the freezer outdates the earlier ones. */
+  private long answerCount;
+
+  /** Unless it {@code acceptsBlockedCalls}, the stop is confirmed only once those have returned. */
+  StopRequest(
+      LinuxSandbox sandbox,
+      TaskFreezer freezer,
+      Supervisor supervisor,
+      long tag,
+      StopListener listener,
+      boolean acceptsBlockedCalls) {
     this.sandbox = sandbox;
+    this.freezer = freezer;
+    this.supervisor = supervisor;
+    this.tag = tag;
     this.listener = listener;
-  }
-
-  boolean isWaitingForCpu() {
-    return sandbox.isWaitingForCpu();
+    this.acceptsBlockedCalls = acceptsBlockedCalls;
+    loop = supervisor.getLoop();
+    watchdog = supervisor.getWatchdog();
   }
 
   boolean hasListener(StopListener candidate) {
@@ -63,64 +93,127 @@ final class StopRequest {
     return confirmed;
   }
 
-  /** Returns whether the stop is now confirmed. */
-  boolean pollStop() {
-    try {
-      confirmed = sandbox.pollStop();
-      if (!confirmed && System.nanoTime() >= nextDiagnosisNanos) {
-        reportDelay();
-      }
-    } catch (IOException | RuntimeException e) {
-      LOGGER.warn("Cannot confirm the stop of a sandbox", e);
+  /** Thread-safe. */
+  List<String> describeBlockedCalls() {
+    return blockedCalls.stream().map(BlockedCall::describeCall).distinct().toList();
+  }
+
+  void cancelRequest() {
+    cancelled = true;
+  }
+
+  /** Asks the freezer for the stop. Without a thread for it, this tries again later. */
+  void stopProcesses() {
+    if (cancelled) {
+      return;
     }
-    return confirmed;
+    if (freezer.requestStop(this).isCompletedExceptionally()) {
+      loop.scheduleAction(CHECK_INTERVAL.toNanos(), this::stopProcesses);
+    }
+    scheduleCheck();
+  }
+
+  @Override
+  public void onStopped(List<BlockedCall> calls) {
+    loop.submitAction(
+        () -> {
+          if (!cancelled) {
+            long answerNumber = ++answerCount;
+            supervisor
+                .getUntaggedOrphans()
+                .stopOrphans(sandbox, () -> confirmStop(answerNumber, calls));
+          }
+        });
+  }
+
+  private void confirmStop(long answerNumber, List<BlockedCall> calls) throws IOException {
+    if (cancelled || answerNumber != answerCount || !(acceptsBlockedCalls || calls.isEmpty())) {
+      return;
+    }
+    // Only SIGKILL can cancel a request to a file server.
+    if (calls.stream().noneMatch(BlockedCall::mayWaitForFileServer)) {
+      watchdog.disarmSandbox(tag);
+    }
+    if (!calls.equals(blockedCalls)) {
+      blockedCalls = calls;
+      listener.onBlockedCallsChanged(describeBlockedCalls());
+    }
+    if (!confirmed) {
+      confirmed = true;
+      listener.onStopped();
+      sandbox.protectStopFromWorkerDeath();
+      sandbox.getInspector().confirmStop();
+    }
+  }
+
+  @Override
+  public void onContinued() {
+    loop.submitAction(
+        () -> {
+          if (cancelled) {
+            return;
+          }
+          answerCount++;
+          if (confirmed) {
+            confirmed = false;
+            reportedReason = null;
+            nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
+            sandbox.getInspector().requireReinspection();
+            listener.onContinued();
+            scheduleCheck();
+          }
+          watchdog.tryArm(tag);
+        });
+  }
+
+  private void scheduleCheck() {
+    if (!checkScheduled) {
+      checkScheduled = true;
+      loop.scheduleAction(CHECK_INTERVAL.toNanos(), this::checkProgress);
+    }
+  }
+
+  private void checkProgress() throws IOException {
+    checkScheduled = false;
+    if (cancelled || confirmed) {
+      return;
+    }
+    scheduleCheck();
+    tryExemptFromWatchdog();
+    if (System.nanoTime() >= nextDiagnosisNanos) {
+      reportDelay();
+    }
   }
 
   /** Acts once the stop has used half of its time until the watchdog's deadline, or later. */
-  void tryExemptFromWatchdog() {
-    try {
-      sandbox.tryExemptFromWatchdog(
-          Math.min(System.nanoTime() - requestNanos, MAX_EXEMPTION_LEAD_TIME.toNanos()));
-    } catch (IOException _) {
-      // Usually a process has exited. The next poll tries again, and logs an error that persists.
+  private void tryExemptFromWatchdog() throws IOException {
+    long leadNanos = Math.min(System.nanoTime() - requestNanos, MAX_EXEMPTION_LEAD_TIME.toNanos());
+    if (exemptionPending
+        || !watchdog.isKillDueWithin(tag, leadNanos)
+        || !supervisor.listUntaggedOrphans().isEmpty()) {
+      return;
     }
-  }
-
-  void reportStop() {
-    listener.onStopped();
-    sandbox.protectStopFromWorkerDeath();
-    sandbox.getInspector().confirmStop();
-  }
-
-  /** Returns whether the confirmed stop still holds. */
-  boolean verifyStop() {
-    try {
-      confirmed = sandbox.verifyStop();
-      if (!confirmed) {
-        reportedReason = null;
-        nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
-        sandbox.getInspector().requireReinspection();
-        listener.onContinued();
-      }
-    } catch (IOException | RuntimeException e) {
-      LOGGER.warn("Cannot verify the stop of a sandbox", e);
-    }
-    return confirmed;
+    exemptionPending = true;
+    long answerNumber = answerCount;
+    var _ =
+        freezer
+            .preventExecution()
+            // Usually a process has exited. The next check tries again.
+            .exceptionally(_ -> false)
+            .thenAccept(
+                prevented ->
+                    loop.submitAction(
+                        () -> {
+                          exemptionPending = false;
+                          if (prevented && !cancelled && answerNumber == answerCount) {
+                            watchdog.disarmSandbox(tag);
+                          }
+                        }));
   }
 
   private void reportDelay() {
     nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
-    var table = new ProcessTable();
-    List<Integer> threadIds =
-        sandbox.listPids(table).stream()
-            .flatMap(pid -> ProcessTable.listThreadIds(pid).stream())
-            .toList();
-    Optional<Integer> uninterruptibleThreadId =
-        threadIds.stream()
-            .filter(
-                threadId ->
-                    table.readStatus(threadId).filter(ProcessStatus::isUninterruptible).isPresent())
-            .findFirst();
+    Optional<Integer> uninterruptibleThreadId = freezer.findUninterruptibleThreadId();
     var reason =
         uninterruptibleThreadId.isPresent()
             ? StopListener.DelayReason.UNINTERRUPTIBLE_IO

@@ -1,9 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.disturbance.DisturbanceDetector;
-import dev.freezeframe.worker.freezer.Freezer;
-import dev.freezeframe.worker.freezer.SharedFreezer;
-import dev.freezeframe.worker.freezer.SignalFreezer;
 import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessSpawner;
 import dev.freezeframe.worker.linux.ProcessTags;
@@ -30,12 +27,11 @@ final class Supervisor implements AutoCloseable {
   private final ProcessTags tags;
   private final boolean namespaces;
   private final EventLoop loop = new EventLoop("sandbox-supervisor", /* favored= */ true);
-  private final StopPoller stopPoller = new StopPoller(loop);
   private final ReadBuffer buffer = new ReadBuffer();
   private final Watchdog watchdog;
   private final Set<LinuxSandbox> sandboxes = new HashSet<>();
   private final Set<LinuxSandbox> sandboxesAwaitingFeed = new HashSet<>();
-  private final SharedFreezer untaggedOrphanFreezer;
+  private final UntaggedOrphans untaggedOrphans;
   private final CompletableFuture<Boolean> shutdown = new CompletableFuture<>();
   private boolean reapScheduled;
   private boolean stallCheckScheduled;
@@ -47,8 +43,11 @@ final class Supervisor implements AutoCloseable {
     this.tags = tags;
     this.namespaces = namespaces;
     watchdog = new Watchdog(spawner, tags, loop);
-    untaggedOrphanFreezer =
-        new SharedFreezer(new SignalFreezer(this::listUntaggedOrphansToStop, buffer));
+    untaggedOrphans =
+        new UntaggedOrphans(
+            loop,
+            this::listUntaggedOrphans,
+            pids -> sandboxes.forEach(sandbox -> sandbox.recordStoppedOrphans(pids)));
   }
 
   EventLoop getLoop() {
@@ -67,30 +66,20 @@ final class Supervisor implements AutoCloseable {
     return watchdog;
   }
 
-  StopPoller getStopPoller() {
-    return stopPoller;
-  }
-
   ReadBuffer getBuffer() {
     return buffer;
   }
 
-  /** Without namespaces, an orphan that has overwritten its tag could belong to any sandbox. */
-  Freezer coverUntaggedOrphans(Freezer freezer) {
-    return namespaces ? freezer : untaggedOrphanFreezer.addMember(freezer);
+  UntaggedOrphans getUntaggedOrphans() {
+    return untaggedOrphans;
   }
 
+  /** Thread-safe. */
   List<Integer> listUntaggedOrphans() throws IOException {
     return namespaces
         ? List.of()
-        : new SubreaperScope(this, tag -> !ProcessTags.isWellFormed(tag)).listOrphans(buffer);
-  }
-
-  /** Their stop also affects the sandboxes that keep running. */
-  private List<Integer> listUntaggedOrphansToStop() throws IOException {
-    List<Integer> pids = listUntaggedOrphans();
-    sandboxes.forEach(sandbox -> sandbox.recordStoppedOrphans(pids));
-    return pids;
+        : new SubreaperScope(this, tag -> !ProcessTags.isWellFormed(tag))
+            .listOrphans(new ReadBuffer());
   }
 
   /** Moves the watchdog's deadline. Thread-safe. */
@@ -120,6 +109,7 @@ final class Supervisor implements AutoCloseable {
   void removeSandbox(LinuxSandbox sandbox) throws IOException {
     sandboxes.remove(sandbox);
     sandboxesAwaitingFeed.remove(sandbox);
+    untaggedOrphans.releaseOrphans(sandbox);
     if (!namespaces && sandboxes.isEmpty()) {
       // Whichever sandbox owned an untagged orphan has now exited.
       new SubreaperScope(this, tag -> sandboxes.isEmpty() && !ProcessTags.isWellFormed(tag))
@@ -180,9 +170,9 @@ final class Supervisor implements AutoCloseable {
         });
   }
 
-  private void finishShutdownIfIdle() throws IOException {
+  private void finishShutdownIfIdle() {
     if (closing && sandboxes.isEmpty()) {
-      untaggedOrphanFreezer.close();
+      untaggedOrphans.close();
       shutdown.complete(true);
     }
   }

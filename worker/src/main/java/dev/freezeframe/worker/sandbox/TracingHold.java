@@ -1,27 +1,19 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.freezer.Freezer;
+import dev.freezeframe.worker.freezer.TaskFreezer;
 import dev.freezeframe.worker.linux.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Suspends the thaw and the verification of a stopped sandbox while a debugger is attached. A
- * thread that enters or leaves a tracer's control looks runnable, although it executes no user
- * code.
- */
+/** Suspends the thaw of a stopped sandbox while the worker's own debugger is attached. */
 final class TracingHold {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
-  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
-
   private final LinuxSandbox sandbox;
-  private final Freezer freezer;
+  private final TaskFreezer freezer;
   private final EventLoop loop;
   private boolean held;
 
-  TracingHold(LinuxSandbox sandbox, Freezer freezer, EventLoop loop) {
+  TracingHold(LinuxSandbox sandbox, TaskFreezer freezer, EventLoop loop) {
     this.sandbox = sandbox;
     this.freezer = freezer;
     this.loop = loop;
@@ -38,10 +30,7 @@ final class TracingHold {
     loop.submitAction(
         () -> {
           boolean available = !held && sandbox.isStartedAndStopped();
-          if (available) {
-            held = true;
-            sandbox.beginTracing();
-          }
+          held |= available;
           granted.complete(available);
         });
     if (!granted.join()) {
@@ -62,27 +51,10 @@ final class TracingHold {
   }
 
   private void releaseHold() {
-    var released = new CompletableFuture<Boolean>();
-    long deadlineNanos = System.nanoTime() + RELEASE_TIMEOUT.toNanos();
-    loop.submitAction(() -> releaseOnceStopped(deadlineNanos, released));
-    released.join();
-  }
-
-  private void releaseOnceStopped(long deadlineNanos, CompletableFuture<Boolean> released)
-      throws IOException {
-    boolean waiting = false;
-    try {
-      waiting =
-          sandbox.isStartedAndStopped() && System.nanoTime() < deadlineNanos && !freezer.pollStop();
-    } finally {
-      if (waiting) {
-        loop.scheduleAction(
-            POLL_INTERVAL.toNanos(), () -> releaseOnceStopped(deadlineNanos, released));
-      } else {
-        held = false;
-        released.complete(true);
-        loop.submitAction(sandbox::executeIfPermitted);
-      }
-    }
+    loop.submitAction(
+        () -> {
+          held = false;
+          sandbox.executeIfPermitted();
+        });
   }
 }

@@ -60,10 +60,6 @@ final class CallJudge {
   /** A line of the {@code syscall} file. */
   private record Call(int number, List<Long> arguments) {}
 
-  private interface CallPredicate {
-    boolean testCall(TaskThread thread, Call call) throws IOException;
-  }
-
   private final ProcessTable table;
   private final ProgramTraits traits;
   private final SharedDescriptors descriptors;
@@ -180,29 +176,11 @@ final class CallJudge {
         && traits.repeatsEventWait(thread.pid());
   }
 
-  /** Judges a thread by its {@code syscall} file, which shows a call but not its result. */
-  CallOutcome judgeWithoutRegisters(TaskThread thread) {
-    return judgeCallFile(thread, this::isRestartedCall);
-  }
-
-  /** Returns whether the {@code syscall} file shows a call that a {@link SleepExtender} handles. */
-  boolean mayBeSleeping(TaskThread thread) {
-    CallPredicate isOtherCall =
-        (_, call) ->
-            BlockingCall.findCall(call.number()).filter(SleepExtender.CALLS::contains).isEmpty();
-    return !judgeCallFile(thread, isOtherCall).equals(UNAFFECTED);
-  }
-
   /** Judges a thread whose registers the worker cannot read, by its program and its call. */
   CallOutcome judgeUntracedThread(TaskThread thread) {
     if (traits.repeatsShortRead(thread.pid()) && traits.repeatsShortWrite(thread.pid())) {
       return UNAFFECTED;
     }
-    return judgeCallFile(
-        thread, (_, call) -> isRestartedCall(thread, call) || isHarmlessCall(thread, call));
-  }
-
-  private CallOutcome judgeCallFile(TaskThread thread, CallPredicate isUnaffected) {
     var unknown = new CallOutcome.Interrupted("a system call that the worker cannot examine");
     try {
       List<String> fields =
@@ -228,12 +206,16 @@ final class CallJudge {
       if (values.get(values.size() - 2) >>> Integer.SIZE == 0) {
         return unknown;
       }
-      return isUnaffected.testCall(thread, new Call(number, values))
+      return isUnaffectedCall(thread, new Call(number, values))
           ? UNAFFECTED
           : new CallOutcome.Interrupted(describeCall(number));
     } catch (IOException | UncheckedIOException | NumberFormatException _) {
       return unknown;
     }
+  }
+
+  private boolean isUnaffectedCall(TaskThread thread, Call call) throws IOException {
+    return isRestartedCall(thread, call) || isHarmlessCall(thread, call);
   }
 
   private boolean isRestartedCall(TaskThread thread, Call call) throws IOException {

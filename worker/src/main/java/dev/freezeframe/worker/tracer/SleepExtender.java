@@ -6,26 +6,15 @@ import dev.freezeframe.worker.linux.ProcessMemory;
 import dev.freezeframe.worker.linux.Registers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Makes an interrupted sleep exclude the stopped time. The kernel would restart it with its
- * original deadline. Runs on the thread of its {@link TaskTracer}.
+ * original deadline. Runs on the {@link TracerThread}.
  */
 final class SleepExtender {
-  /** The calls whose sleeps can be extended. */
-  static final Set<BlockingCall> CALLS =
-      EnumSet.of(
-          BlockingCall.CLOCK_NANOSLEEP,
-          BlockingCall.RESTART_SYSCALL,
-          BlockingCall.PPOLL,
-          BlockingCall.PSELECT6,
-          BlockingCall.SELECT);
-
   private static final int CLOCK_REALTIME = 0;
   private static final int CLOCK_MONOTONIC = 1;
   private static final int TIMER_ABSTIME = 1;

@@ -16,13 +16,14 @@ import java.util.function.BiConsumer;
  * remainder as its arguments. Whenever it is held, its own registers are back in place, with the
  * sum of the counts as the result. So a signal, a debugger or another stop can follow at any time.
  */
-final class Tracee {
-  /** What the tracees of one {@link TaskTracer} share. */
+public final class Tracee {
+  /** What the tracees of one {@link TraceeSet} share. */
   record Context(
       Ptrace ptrace,
       ProcessTable table,
       CallJudge judge,
       OpenCompletions completions,
+      StopHooks hooks,
       BiConsumer<TaskThread, String> interruptionListener) {}
 
   private static final long EAGAIN = -11;
@@ -65,59 +66,78 @@ final class Tracee {
   /** Whether a SIGCHLD has been withheld. It can also stand for the exit of another child. */
   private boolean childSignalDeferred;
 
-  /** {@code thread} must have been seized. */
+  /** Whether the call of the current trap has been judged, and needs no completion. */
+  private boolean resolved;
+
+  /** {@code thread} must have been seized and interrupted. */
   Tracee(TaskThread thread, Context context) {
     this.thread = thread;
     this.context = context;
     threadId = thread.threadId();
     ptrace = context.ptrace();
-    ptrace.interruptThread(threadId);
   }
 
-  TaskThread getThread() {
+  public TaskThread getThread() {
     return thread;
   }
 
-  boolean isHeld() {
+  /** Returns whether the thread is in a ptrace stop. */
+  public boolean isHeld() {
     return state instanceof Held;
   }
 
-  boolean isCompleting() {
+  public boolean isCompleting() {
     return state instanceof Completing;
   }
 
-  boolean isReleased() {
+  public boolean isReleased() {
     return state instanceof Released;
   }
 
   /** Returns whether a stop signal was in effect when the thread trapped. */
-  boolean isInGroupStop() {
+  public boolean isInGroupStop() {
     return state instanceof Held(Trap trap) && trap.isGroupStop();
   }
 
   /** Returns whether that signal was SIGTSTP, SIGTTIN or SIGTTOU. */
-  boolean isSuspendedByJobControl() {
+  public boolean isSuspendedByJobControl() {
     return state instanceof Held(Trap trap)
         && trap.isGroupStop()
         && trap.signal() != Signal.STOP.getNumber();
   }
 
-  /** Ends the remainder of a call early, so that the thread becomes held. */
-  void suspendCompletion() {
-    if (isCompleting()) {
-      ptrace.interruptThread(threadId);
+  /** Returns the reason for which a held thread has stopped. */
+  public Optional<Trap> findTrap() {
+    return state instanceof Held(Trap trap) ? Optional.of(trap) : Optional.empty();
+  }
+
+  /** Makes a thread that is not held trap. This ends the remainder of a call early. */
+  public void interrupt() {
+    if (!isHeld() && !isReleased()) {
+      ptrace.tryInterrupt(threadId);
     }
   }
 
-  /** Handles a new trap or the thread's exit, and returns whether there was one. */
-  boolean pollEvent() {
-    Optional<Trap> trap = isHeld() ? Optional.empty() : ptrace.readTrap(threadId);
-    if (trap.isPresent()) {
-      handleTrap(trap.get());
-      return true;
+  /** Applies the thread's wait status, and returns whether its state has changed. */
+  boolean handleEvent(Optional<Ptrace.Event> event) {
+    if (isHeld() && event.filter(Trap.class::isInstance).isPresent()) {
+      return false;
     }
-    ptrace.findExitSignal(threadId).ifPresent(this::handleExit);
-    return isReleased();
+    if (event.isEmpty()) {
+      boolean wasHeld = isHeld();
+      if (wasHeld) {
+        // It has been killed, or its ID has passed to a thread that has called exec.
+        state = new Interrupting();
+        interrupt();
+      }
+      return wasHeld;
+    }
+    switch (event.get()) {
+      case Trap trap -> handleTrap(trap);
+      case Ptrace.Exit(int signal) -> handleExit(signal);
+      case Ptrace.Vanished() -> handleExit(Signal.KILL.getNumber());
+    }
+    return true;
   }
 
   /**
@@ -136,6 +156,7 @@ final class Tracee {
   }
 
   private void handleTrap(Trap trap) {
+    resolved = false;
     if (!(state instanceof Completing(String callName, Registers original, boolean entered))) {
       state = new Held(trap);
     } else if (!trap.isSystemCall()) {
@@ -158,10 +179,16 @@ final class Tracee {
   }
 
   /** Returns the registers of a held thread. */
-  Optional<Registers> readRegisters() {
+  public Optional<Registers> readRegisters() {
     return isHeld() && Ptrace.supportsRegisters()
         ? ptrace.readRegisters(threadId)
         : Optional.empty();
+  }
+
+  /** The thread must be held. */
+  public void writeRegisters(Registers registers) {
+    resolved = false;
+    ptrace.writeRegisters(threadId, registers);
   }
 
   /** Returns whether a held thread is in a call that now excludes the stop at {@code stopNanos}. */
@@ -185,6 +212,9 @@ final class Tracee {
 
   /** Restarts or reports the call of a held thread, or else returns it if it needs completion. */
   Optional<CallOutcome.Shortened> resolveCall() {
+    if (resolved) {
+      return Optional.empty();
+    }
     switch (findOutcome()) {
       case CallOutcome.Unaffected() -> {}
       case CallOutcome.Restartable() ->
@@ -200,6 +230,7 @@ final class Tracee {
         reportInterruption(shortened.callName());
       }
     }
+    resolved = true;
     return Optional.empty();
   }
 
@@ -222,8 +253,9 @@ final class Tracee {
     if (!(state instanceof Held(Trap trap))) {
       return;
     }
+    context.hooks().beforeDetach(this);
     Optional<CallOutcome.Shortened> call = resolveCall();
-    Optional<Registers> original = readRegisters();
+    Optional<Registers> original = call.flatMap(_ -> readRegisters());
     int signal = trap.getDequeuedSignal();
     unfinishedCallName = call.map(CallOutcome.Shortened::callName);
     if (call.isEmpty() || original.isEmpty()) {
@@ -252,7 +284,7 @@ final class Tracee {
   }
 
   /** Releases a held thread. */
-  void detach() {
+  public void detach() {
     if (state instanceof Held(Trap trap)) {
       context.completions().closeCompletion(thread, context.table(), () -> detachFrom(trap));
     }
@@ -266,9 +298,15 @@ final class Tracee {
         ptrace.tryDetach(threadId, trap.getDequeuedSignal()) ? new Released() : new Interrupting();
   }
 
-  private void trapAgain(int signal) {
+  /** Lets a held thread receive {@code signal} unless it is 0, and trap before it executes. */
+  public void trapAgain(int signal) {
+    ptrace.tryInterrupt(threadId);
+    resumeUntilCall(signal);
+  }
+
+  /** Lets a held thread execute until it enters or leaves a system call, or gets a signal. */
+  public void resumeUntilCall(int signal) {
     state = new Interrupting();
-    ptrace.interruptThread(threadId);
     ptrace.resumeThread(threadId, signal);
   }
 

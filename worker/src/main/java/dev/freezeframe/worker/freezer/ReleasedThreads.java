@@ -1,14 +1,15 @@
-package dev.freezeframe.worker.tracer;
+package dev.freezeframe.worker.freezer;
 
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ThreadStatus;
+import dev.freezeframe.worker.tracer.TaskThread;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * The stopped threads that are left to a user's debugger. One that the debugger has continued and
- * stopped again looks unchanged, except for its count of context switches. Thread-safe.
+ * stopped again looks unchanged, except for its count of context switches.
  */
 final class ReleasedThreads {
   private final ProcessTable table = new ProcessTable();
@@ -16,14 +17,14 @@ final class ReleasedThreads {
   private boolean threadScheduled;
 
   /** {@code thread} must be stopped. One that has been added keeps its earlier state. */
-  synchronized void addThread(TaskThread thread) {
+  void addThread(TaskThread thread) {
     // A thread shows its stop before its last switch. This read waits until it has left the CPU.
     table.readText(thread.pid(), "task/" + thread.threadId() + "/syscall");
     schedulerStates.putIfAbsent(thread, readSchedulerState(thread));
   }
 
   /** Must precede the worker's own attachment, which also schedules {@code thread}. */
-  synchronized void removeThread(TaskThread thread) {
+  void removeThread(TaskThread thread) {
     if (schedulerStates.containsKey(thread)) {
       threadScheduled |= wasScheduled(thread);
       schedulerStates.remove(thread);
@@ -31,11 +32,11 @@ final class ReleasedThreads {
   }
 
   /** Returns whether any thread has had a CPU while it was released, since {@link #clear}. */
-  synchronized boolean wasAnyScheduled() {
+  boolean wasAnyScheduled() {
     return threadScheduled || schedulerStates.keySet().stream().anyMatch(this::wasScheduled);
   }
 
-  synchronized void clear() {
+  void clear() {
     schedulerStates.clear();
     threadScheduled = false;
   }

@@ -1,4 +1,4 @@
-package dev.freezeframe.worker.freezer;
+package dev.freezeframe.worker.tracer;
 
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.ThreadPriority;

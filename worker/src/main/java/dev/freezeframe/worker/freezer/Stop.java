@@ -1,0 +1,330 @@
+package dev.freezeframe.worker.freezer;
+
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ThreadStatus;
+import dev.freezeframe.worker.tracer.StoppedTask;
+import dev.freezeframe.worker.tracer.TaskThread;
+import dev.freezeframe.worker.tracer.Tracee;
+import dev.freezeframe.worker.tracer.TraceeSet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One stop of a task, from its request until the thaw. Runs on the tracer thread.
+ *
+ * <p>The stop advances in rounds. Each waits for the traps of the seized threads, examines the few
+ * that are not held, and scans the {@link ProcessTree}. A thread counts as stopped if it is held,
+ * has exited, is stopped by the {@link FallbackStop}, or sleeps uninterruptibly with its stop
+ * pending.
+ */
+final class Stop {
+  /** Most uninterruptible sleeps end sooner, and their calls then precede the confirmation. */
+  private static final Duration BLOCKED_CALL_DELAY = Duration.ofMillis(10);
+
+  /** A thread that has not trapped by then is judged after the thaw, before it executes. */
+  private static final Duration THAW_TRAP_TIMEOUT = Duration.ofMillis(100);
+
+  /** A filter on the worker's own system calls can refuse ptrace for good. */
+  private static final Duration REFUSAL_RETRY_PERIOD = Duration.ofMillis(100);
+
+  /** The result of a round. */
+  enum Progress {
+    /** No thread can execute. */
+    STOPPED,
+    /** The next round is due at once, and waits by itself if it has to. */
+    ADVANCING,
+    /** An untraced thread has yet to stop, for which no event will arrive. */
+    POLLING
+  }
+
+  private final long startNanos = System.nanoTime();
+  private final TraceeSet tracees;
+  private final ProcessTree tree;
+  private final ProcessTable table;
+  private final KernelWaits kernelWaits;
+  private final FallbackStop fallback;
+  private final DebuggerHandover handover;
+  private final List<BlockedCall> blockedCalls = new ArrayList<>();
+  private volatile Optional<TaskThread> uninterruptibleThread = Optional.empty();
+  private boolean scanned;
+  private boolean untracedThreadExecutable;
+  private boolean foreignTracerFound;
+
+  Stop(
+      TraceeSet tracees,
+      ProcessTree tree,
+      ProcessTable table,
+      FallbackStop fallback,
+      Debuggers debuggers) {
+    this.tracees = tracees;
+    this.tree = tree;
+    this.table = table;
+    this.fallback = fallback;
+    kernelWaits = new KernelWaits(table);
+    handover = new DebuggerHandover(tracees, tree, table, fallback, debuggers);
+  }
+
+  DebuggerHandover getHandover() {
+    return handover;
+  }
+
+  /** Returns the calls that the last round has found blocked. */
+  List<BlockedCall> listBlockedCalls() {
+    return List.copyOf(blockedCalls);
+  }
+
+  /** Returns whether every live thread is held or waits for its vfork child, so none can change. */
+  boolean isInert() {
+    return blockedCalls.isEmpty()
+        && tree.getProcesses().stream()
+            .flatMap(process -> process.getThreads().stream())
+            .allMatch(
+                thread ->
+                    thread.isHeld()
+                        || thread.exited
+                        || (thread.isTraced() && thread.waitingInKernel));
+  }
+
+  /** Returns whether the last round has found an untraced thread that something can continue. */
+  boolean isUntracedThreadExecutable() {
+    return untracedThreadExecutable;
+  }
+
+  /** Returns a thread that the last round has found in uninterruptible sleep. Thread-safe. */
+  Optional<TaskThread> findUninterruptibleThread() {
+    return uninterruptibleThread;
+  }
+
+  /** Runs one round. */
+  Progress advanceStop() throws IOException {
+    if (!scanned) {
+      scanned = true;
+      tracees.listTracees().forEach(Tracee::interrupt);
+      tree.scanTree();
+    }
+    boolean waited = waitForTraps();
+    boolean stopped = examineThreads();
+    if (tree.scanTree()) {
+      return Progress.ADVANCING;
+    }
+    if (stopped) {
+      return Progress.STOPPED;
+    }
+    return waited || !untracedThreadExecutable ? Progress.ADVANCING : Progress.POLLING;
+  }
+
+  /** Returns whether any thread was expected to trap. */
+  private boolean waitForTraps() {
+    List<Tracee> expected = new ArrayList<>();
+    for (TrackedProcess process : tree.getProcesses()) {
+      for (TrackedThread thread : process.getThreads()) {
+        if (thread.isTraced() && !thread.isHeld()) {
+          Tracee tracee = thread.tracee.orElseThrow();
+          if (thread.waitingInKernel || thread.exited) {
+            tracees.pollEvent(tracee);
+          } else {
+            expected.add(tracee);
+          }
+        }
+      }
+    }
+    tracees.awaitEvents(expected, TraceeSet.selectWaitTimeout(startNanos));
+    return !expected.isEmpty();
+  }
+
+  /** Returns whether every known thread is stopped. */
+  private boolean examineThreads() throws IOException {
+    blockedCalls.clear();
+    untracedThreadExecutable = false;
+    foreignTracerFound = false;
+    Optional<TaskThread> previousThread = uninterruptibleThread;
+    boolean stopped = true;
+    for (TrackedProcess process : tree.getProcesses()) {
+      process.stopped = true;
+      for (TrackedThread thread : process.getThreads()) {
+        if (!thread.isHeld()) {
+          process.settled = false;
+          process.stopped &= examineThread(process, thread);
+        }
+      }
+      stopped &= process.stopped;
+    }
+    if (previousThread.filter(thread -> !thread.readStatus(table).hasState('D')).isPresent()) {
+      uninterruptibleThread = Optional.empty();
+    }
+    return stopped;
+  }
+
+  /** Returns whether {@code thread}, which is not held, counts as stopped. */
+  private boolean examineThread(TrackedProcess process, TrackedThread thread) throws IOException {
+    ThreadStatus status = thread.id.readStatus(table);
+    thread.exited = status.hasExited();
+    thread.waitingInKernel = false;
+    if (thread.exited) {
+      return true;
+    }
+    if (thread.isTraced()) {
+      thread.tracee.orElseThrow().interrupt();
+      return examinePendingThread(thread, status);
+    }
+    if (handover.isBeingRead(process)) {
+      return true;
+    }
+    if (!handover.isLeftToDebugger(process)) {
+      handover.beginSeize(thread);
+      if (tree.trySeize(thread)) {
+        untracedThreadExecutable |= !process.signaled || !isInStop(status);
+        return false;
+      }
+      if (!fallback.hasAffected(process) && isRefusalTransient(thread, status)) {
+        untracedThreadExecutable = true;
+        return false;
+      }
+    }
+    boolean stopped = examineUntracedThread(process, thread, status);
+    untracedThreadExecutable |= !stopped;
+    return stopped;
+  }
+
+  /** Another thread of the worker traces only briefly, and any tracer may just have detached. */
+  private boolean isRefusalTransient(TrackedThread thread, ThreadStatus status) {
+    int tracerId = status.getNumber("TracerPid");
+    return tracerId != 0
+        ? isWorkerThread(tracerId)
+        : System.nanoTime() - startNanos < REFUSAL_RETRY_PERIOD.toNanos()
+            && kernelWaits.mayTrace(thread.id);
+  }
+
+  private static boolean isWorkerThread(int threadId) {
+    return Files.exists(Path.of("/proc/self/task/" + threadId));
+  }
+
+  private static boolean isInStop(ThreadStatus status) {
+    return status.hasState('T') || status.hasState('t');
+  }
+
+  private boolean examineUntracedThread(
+      TrackedProcess process, TrackedThread thread, ThreadStatus status) throws IOException {
+    if (!process.signaled && fallback.tryFreeze(process)) {
+      return fallback.isFrozen() || examinePendingThread(thread, thread.id.readStatus(table));
+    }
+    boolean stopped =
+        fallback.advanceSignalStop(process, thread, status)
+            // The state counts only if it was read after a signal to this very thread.
+            || (process.signaled && examinePendingThread(thread, thread.id.readStatus(table)));
+    // A tracer outside the task keeps running, and can continue a thread in a signal stop.
+    int tracerId = status.getNumber("TracerPid");
+    boolean hasForeignTracer = tracerId != 0 && !isKnownThread(tracerId);
+    foreignTracerFound |= hasForeignTracer;
+    return stopped && !hasForeignTracer;
+  }
+
+  private boolean isKnownThread(int threadId) {
+    int pid = ThreadStatus.readStatus(table, threadId, threadId).getNumber("Tgid");
+    return tree.findProcess(pid).isPresent();
+  }
+
+  /** Returns whether {@code thread}, whose stop was pending before {@code status}, is blocked. */
+  private boolean examinePendingThread(TrackedThread thread, ThreadStatus status) {
+    if (status.hasState('D')) {
+      if (kernelWaits.isWaitingForVforkChild(thread.id)) {
+        thread.waitingInKernel = true;
+        return true;
+      }
+      uninterruptibleThread = Optional.of(thread.id);
+      if (System.nanoTime() - startNanos >= BLOCKED_CALL_DELAY.toNanos()) {
+        Optional<BlockedCall> call = kernelWaits.findBlockedCall(thread.id);
+        call.ifPresent(blockedCalls::add);
+        thread.waitingInKernel = call.isPresent();
+      }
+    }
+    if (!thread.waitingInKernel) {
+      tracees.raisePriority(thread.id);
+    }
+    return thread.waitingInKernel;
+  }
+
+  /**
+   * Tries to ensure that no thread returns to user mode before the thaw, without waiting for any to
+   * get a CPU, and returns whether that now holds. A thread can still complete its current call.
+   */
+  boolean preventExecution() throws IOException {
+    if (!scanned) {
+      return false;
+    }
+    examineThreads();
+    if (foreignTracerFound) {
+      return false;
+    }
+    Set<Integer> groupIds = new HashSet<>();
+    for (TrackedProcess process : tree.getProcesses()) {
+      for (TrackedThread thread : process.getThreads()) {
+        if (!thread.isHeld() && !thread.exited && !preventExecution(process, thread, groupIds)) {
+          return false;
+        }
+      }
+    }
+    return groupIds.stream().allMatch(fallback::tryStopGroup) && !tree.scanTree();
+  }
+
+  /** Adds the process group to {@code groupIds} if a fork in progress needs a signal to it. */
+  private boolean preventExecution(
+      TrackedProcess process, TrackedThread thread, Set<Integer> groupIds) throws IOException {
+    ThreadStatus status = thread.id.readStatus(table);
+    if (status.hasState('D')
+        && kernelWaits.seesFileServer(process.pid)
+        && !kernelWaits.isWaitingForVforkChild(thread.id)) {
+      return false;
+    }
+    if (process.stopped || (!process.signaled && fallback.tryFreeze(process))) {
+      return true;
+    }
+    groupIds.add(ProcessTable.readGroupId(process.pid));
+    return thread.isTraced() || process.signaled;
+  }
+
+  /** Seizes the threads that only a signal stops, so that their calls can be judged. */
+  void prepareThaw() throws IOException {
+    if (tracees.hasRaisedPriority()) {
+      // This finds the children that have inherited one.
+      tree.scanTree();
+    }
+    List<Tracee> seized = new ArrayList<>();
+    for (TrackedProcess process : tree.getProcesses()) {
+      for (TrackedThread thread : process.getThreads()) {
+        if (thread.isUntraced() && fallback.hasAffected(process) && tree.trySeize(thread)) {
+          seized.add(thread.tracee.orElseThrow());
+        }
+      }
+    }
+    handover.forgetHandovers();
+    tracees.waitForTraps(seized, THAW_TRAP_TIMEOUT);
+  }
+
+  StoppedTask describeTask(boolean confirmed) {
+    List<Integer> pids = new ArrayList<>();
+    List<TaskThread> untracedThreads = new ArrayList<>();
+    for (TrackedProcess process : tree.getProcesses()) {
+      pids.add(process.pid);
+      for (TrackedThread thread : process.getThreads()) {
+        if (thread.isUntraced() && fallback.hasAffected(process)) {
+          untracedThreads.add(thread.id);
+        }
+      }
+    }
+    return new StoppedTask(tracees, pids, confirmed, untracedThreads, fallback.hasSignaled());
+  }
+
+  /** Undoes everything but the tracing. */
+  void endStop() throws IOException {
+    tracees.restorePriorities();
+    fallback.thaw();
+  }
+}

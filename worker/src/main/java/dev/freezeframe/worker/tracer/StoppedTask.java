@@ -1,0 +1,17 @@
+package dev.freezeframe.worker.tracer;
+
+import java.util.List;
+
+/**
+ * A task between the request for a stop and its thaw.
+ *
+ * @param pids the processes that the stop has found, parents first
+ * @param untracedThreads the live threads that are left to a debugger, or cannot be traced
+ * @param signaled whether the stop has used SIGSTOP, which the task can notice
+ */
+public record StoppedTask(
+    TraceeSet tracees,
+    List<Integer> pids,
+    boolean confirmed,
+    List<TaskThread> untracedThreads,
+    boolean signaled) {}
