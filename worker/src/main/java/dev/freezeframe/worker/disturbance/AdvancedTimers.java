@@ -161,14 +161,10 @@ final class AdvancedTimers {
 
   /** Removes the timers whose owners have ended before the expiry. */
   void removeCancelledTimers() {
-    if (entries.isEmpty()) {
-      return;
-    }
-    var table = new ProcessTable();
     entries
         .values()
         .removeIf(
-            entry -> table.readStatus(entry.timer().ownerId()).isEmpty() && !isExpired(entry));
+            entry -> ProcessTable.readGroupId(entry.timer().ownerId()) < 0 && !isExpired(entry));
   }
 
   private static boolean isExpired(Entry entry) {
