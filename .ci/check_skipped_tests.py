@@ -9,9 +9,7 @@ KNOWN_ISSUE = re.compile(r"known issue [a-z0-9-]+ fails as expected")
 ALLOWED_REASONS = (
     # Another parameter of the same class, or UnprivilegedUserTest, executes the test.
     "a watcher does not see a cgroup stop",
-    "SIGCONT does not affect a frozen cgroup",
-    "a debugger cannot continue a frozen cgroup",
-    "only there both hold and filter exist",
+    "only there does the filter exist for every user",
     "only a signal needs the process to run",
     "a process can be in only one cgroup",
     "mounts need namespaces",

@@ -197,6 +197,7 @@ class CompletedCallIT {
       probe.waitForLines("blocked", 1);
 
       run.pauseThroughApi();
+      assertThat(cgroup.countFrozenCgroups()).isOne();
       run.resumeThroughApi();
       probe.openGate("end");
 

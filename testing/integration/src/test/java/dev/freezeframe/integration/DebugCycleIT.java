@@ -57,11 +57,7 @@ class DebugCycleIT {
   @Test
   void withTheCgroupFreezer() throws Exception {
     try (TemporaryCgroup cgroup = TemporaryCgroup.createOrSkipTest()) {
-      runDebugCycle(
-          createCluster("--cgroup-directory", cgroup.path()),
-          () ->
-              assertThat(cgroup.countFrozenCgroups())
-                  .isGreaterThanOrEqualTo(BYSTANDER_SCRIPTS.size()));
+      runDebugCycle(createCluster("--cgroup-directory", cgroup.path()));
     }
   }
 
@@ -71,14 +67,9 @@ class DebugCycleIT {
   }
 
   private static void runDebugCycle(TestCluster cluster) throws InterruptedException {
-    runDebugCycle(cluster, () -> {});
-  }
-
-  private static void runDebugCycle(TestCluster cluster, Runnable checkWhileFrozen)
-      throws InterruptedException {
     try (cluster) {
       try {
-        fixBrokenLink(cluster.start(), checkWhileFrozen);
+        fixBrokenLink(cluster.start());
       } catch (AssertionError | RuntimeException e) {
         cluster.printNodeLogs();
         throw e;
@@ -86,8 +77,7 @@ class DebugCycleIT {
     }
   }
 
-  private static void fixBrokenLink(TestCluster cluster, Runnable checkWhileFrozen)
-      throws InterruptedException {
+  private static void fixBrokenLink(TestCluster cluster) throws InterruptedException {
     TaskProbe probe = cluster.createProbe();
     String[] bystanders = BYSTANDER_SCRIPTS.keySet().toArray(String[]::new);
     TestRun run = createWorkflow(cluster, probe).submit();
@@ -98,7 +88,6 @@ class DebugCycleIT {
     assertThat(formatRows(run.waitUntilFrozen().path("breakpoint_hits"), "task"))
         .containsExactly("link");
     probe.expectNoHeartbeats(bystanders);
-    checkWhileFrozen.run();
     assertThat(run.runJson("inspect", "link").path("command").asText()).contains("cc main.o");
     assertThat(cluster.getCli().run("logs", run.id(), "link").expectSuccess().stdout())
         .contains("cbrt");

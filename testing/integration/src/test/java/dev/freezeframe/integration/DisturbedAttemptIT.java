@@ -17,6 +17,22 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** What happens to an attempt that a stop has disturbed, and to the attempts after it. */
 class DisturbedAttemptIT {
+  /** Any stop shortens this {@code recvmsg}, which the worker cannot complete. */
+  private static final String STOP_DETECTOR =
+      """
+      import socket, threading
+      def call_after_stop(reaction):
+          sender, receiver = socket.socketpair()
+          sender.send(b"x")
+          def wait_for_stop(_):
+              receiver.recvmsg(2, 0, socket.MSG_WAITALL)
+              reaction()
+          thread = threading.Thread(target=wait_for_stop, args=[sender], daemon=True)
+          thread.start()
+          while "unix_stream" not in open(f"/proc/self/task/{thread.native_id}/wchan").read():
+              pass
+      """;
+
   @RegisterExtension
   static final TestCluster cluster = new TestCluster("--workers", 2, "--slots", 4);
 
@@ -156,10 +172,10 @@ class DisturbedAttemptIT {
         .addPythonTask(
             workflow,
             "sender",
-            """
-            import signal
+            STOP_DETECTOR
+                + """
             task = freezeframe.connect()
-            signal.signal(signal.SIGCONT, lambda *_: task.send("receiver", b"timed out"))
+            call_after_stop(lambda: task.send("receiver", b"timed out"))
             append_line("ready", "")
             wait_for_gate(f"end-{attempt}")
             task.send("receiver", b"passed")
@@ -186,9 +202,9 @@ class DisturbedAttemptIT {
     probe.addPythonTask(
         workflow,
         "test",
-        """
-        import signal
-        signal.signal(signal.SIGCONT, lambda *_: None)
+        STOP_DETECTOR
+            + """
+        call_after_stop(lambda: None)
         task = freezeframe.connect()
         wait_for_gate("start")
         for index in range(3):
@@ -773,9 +789,9 @@ class DisturbedAttemptIT {
     probe.addPythonTask(
         workflow,
         "test",
-        """
-        import signal
-        signal.signal(signal.SIGCONT, lambda *_: None)
+        STOP_DETECTOR
+            + """
+        call_after_stop(lambda: None)
         wait_for_gate("start")
         append_line("ready", "")
         freezeframe.connect().safepoint("row")
@@ -800,10 +816,10 @@ class DisturbedAttemptIT {
         .addPythonTask(
             workflow,
             "sender",
-            """
-            import signal
+            STOP_DETECTOR
+                + """
             task = freezeframe.connect()
-            signal.signal(signal.SIGCONT, lambda *_: task.send("relay", b"timed out"))
+            call_after_stop(lambda: task.send("relay", b"timed out"))
             append_line("ready", "")
             wait_for_gate(f"end-{attempt}")
             task.send("relay", b"passed")
@@ -871,8 +887,16 @@ class DisturbedAttemptIT {
 
   /** Any stop disturbs this script, which then runs {@code reaction}. */
   private static String createSensitiveScript(String reaction) {
-    return "trap '%s' CONT; echo >>$PROBE/ready; write_heartbeats_until end; [ -e $PROBE/fail.gate ] && exit 7; echo complete >result"
-        .formatted(reaction);
+    return """
+    trap '%s' USR1
+    python3 -c '%s
+    import os, signal
+    call_after_stop(lambda: (os.kill(os.getppid(), signal.SIGUSR1), os._exit(0)))
+    print(flush=True)
+    signal.pause()' >>$PROBE/ready 2>&1 &
+    write_heartbeats_until end; kill $!; [ -e $PROBE/fail.gate ] && exit 7; echo complete >result\
+    """
+        .formatted(reaction, STOP_DETECTOR);
   }
 
   private void pauseAndResume(TestRun run, int attempt) {
@@ -886,7 +910,7 @@ class DisturbedAttemptIT {
     assertThat(run.readArtifact("result")).isEqualTo("complete\n");
     assertThat(formatRows(reruns, "task", "count")).containsExactly("test " + rerunCount);
     assertThat(reruns.path(0).path("reason").asText())
-        .matches("stopped for .* s, and sh \\(PID \\d+\\) handles SIGCONT");
+        .matches("stopped for .* s, and python3 \\(PID \\d+\\) .*");
     assertThat(probe.listStartedAttempts("test")).hasSize(rerunCount + 1);
   }
 }

@@ -15,6 +15,7 @@ import dev.freezeframe.worker.sandbox.StandardStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ final class ExecSession implements AutoCloseable {
   private static final String SHELL = "\"$(command -v bash || echo /bin/sh)\"";
 
   private static final ExecFrame KEEPALIVE = ExecFrame.ofBytes(ExecFrame.Type.OUTPUT, new byte[0]);
+
+  /** Shorter than the time for which a client waits for the first frame. */
+  private static final Duration BLOCKED_CALL_TIMEOUT = Duration.ofSeconds(20);
 
   private final ExecRequest request;
   private final InputStream clientInput;
@@ -65,6 +69,7 @@ final class ExecSession implements AutoCloseable {
 
   /** Runs the command until it exits or the client disconnects, and returns its exit code. */
   int runCommand(Sandbox sandbox) throws IOException, InterruptedException {
+    sandbox.waitForBlockedCalls(BLOCKED_CALL_TIMEOUT);
     Descriptor.Pipe outputPipe = requireNonNull(outputPipes.get(ExecFrame.Type.OUTPUT));
     var streams =
         new StandardStreams(

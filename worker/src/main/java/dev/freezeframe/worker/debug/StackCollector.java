@@ -70,7 +70,9 @@ final class StackCollector {
     }
     return switch (process.state()) {
       case 'Z' -> describeFailure("the main thread has exited");
-      case 'D' -> describeFailure("the process waits for its vfork child and cannot be traced");
+      case 'D' ->
+          describeFailure(
+              "the process waits in the kernel, for its vfork child or for a disk, and cannot be traced");
       default -> runDebugger(process.pid(), namespaceDepth);
     };
   }

@@ -98,7 +98,7 @@ final class DebuggerHandover {
       if (thread.isUntraced() && thread.id.readStatus(table).getNumber("TracerPid") != 0) {
         return Optional.of("the process already has a tracer");
       }
-      if (thread.isTraced() && !thread.isHeld() && !thread.exited) {
+      if (!thread.isHeld() && thread.id.readStatus(table).hasState('D')) {
         return Optional.of("a thread of the process sleeps uninterruptibly in the kernel");
       }
       if (thread.tracee.filter(Tracee::isSuspendedByJobControl).isPresent()) {

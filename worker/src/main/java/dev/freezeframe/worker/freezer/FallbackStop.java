@@ -61,6 +61,14 @@ final class FallbackStop {
     return true;
   }
 
+  /** Returns whether a signal or the cgroup keeps an untraced thread from executing. */
+  boolean isStopInEffect(TrackedProcess process, ThreadStatus status) {
+    return status.hasState('T')
+        || status.hasState('t')
+        || status.hasSignal("SigPnd", Signal.STOP.getNumber())
+        || (cgroupFreezing && cgroup.orElseThrow().containsProcess(process.pid, table));
+  }
+
   /** Must follow a successful {@link #tryFreeze}. */
   boolean isFrozen() throws IOException {
     return cgroup.orElseThrow().isFrozen();

@@ -3,6 +3,7 @@ package dev.freezeframe.worker.freezer;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ProcessTreeReader;
 import dev.freezeframe.worker.tracer.StopHooks;
+import dev.freezeframe.worker.tracer.TaskThread;
 import dev.freezeframe.worker.tracer.TraceeSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -77,7 +78,10 @@ final class ProcessTree {
 
   /** Returns whether {@code thread} is now traced. */
   boolean trySeize(TrackedThread thread) {
-    thread.tracee = tracees.seizeThread(thread.id);
+    TaskThread id = thread.id;
+    // A seize waits for an exec, which can wait for a disk.
+    thread.inExec = id.threadId() == id.pid() && reader.isSleepingInExec(id.pid());
+    thread.tracee = thread.inExec ? tracees.findTracee(id.threadId()) : tracees.seizeThread(id);
     thread.childless = false;
     thread.waitingInKernel = false;
     return thread.tracee.isPresent();

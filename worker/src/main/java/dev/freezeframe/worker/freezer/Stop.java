@@ -34,6 +34,8 @@ final class Stop {
   /** A filter on the worker's own system calls can refuse ptrace for good. */
   private static final Duration REFUSAL_RETRY_PERIOD = Duration.ofMillis(100);
 
+  private static final Duration MAX_BUSY_PERIOD = Duration.ofSeconds(1);
+
   /** The result of a round. */
   enum Progress {
     /** No thread can execute. */
@@ -54,7 +56,8 @@ final class Stop {
   private final List<BlockedCall> blockedCalls = new ArrayList<>();
   private volatile Optional<TaskThread> uninterruptibleThread = Optional.empty();
   private boolean scanned;
-  private boolean untracedThreadExecutable;
+  private boolean needsPolling;
+  private boolean continuedThreadFound;
   private boolean foreignTracerFound;
 
   Stop(
@@ -80,21 +83,18 @@ final class Stop {
     return List.copyOf(blockedCalls);
   }
 
-  /** Returns whether every live thread is held or waits for its vfork child, so none can change. */
-  boolean isInert() {
-    return blockedCalls.isEmpty()
-        && tree.getProcesses().stream()
-            .flatMap(process -> process.getThreads().stream())
-            .allMatch(
-                thread ->
-                    thread.isHeld()
-                        || thread.exited
-                        || (thread.isTraced() && thread.waitingInKernel));
+  /** Returns whether every live thread is held, or is traced and waits in the kernel. */
+  boolean areAllThreadsTraced() {
+    return tree.getProcesses().stream()
+        .flatMap(process -> process.getThreads().stream())
+        .allMatch(
+            thread ->
+                thread.isHeld() || thread.exited || (thread.isTraced() && thread.waitingInKernel));
   }
 
-  /** Returns whether the last round has found an untraced thread that something can continue. */
-  boolean isUntracedThreadExecutable() {
-    return untracedThreadExecutable;
+  /** Returns whether the last round has found an untraced thread that may have executed. */
+  boolean hasContinuedThread() {
+    return continuedThreadFound || foreignTracerFound;
   }
 
   /** Returns a thread that the last round has found in uninterruptible sleep. Thread-safe. */
@@ -112,12 +112,15 @@ final class Stop {
     boolean waited = waitForTraps();
     boolean stopped = examineThreads();
     if (tree.scanTree()) {
-      return Progress.ADVANCING;
+      // A process that procfs hides from the worker looks like a change in every scan.
+      return waited || System.nanoTime() - startNanos < MAX_BUSY_PERIOD.toNanos()
+          ? Progress.ADVANCING
+          : Progress.POLLING;
     }
     if (stopped) {
       return Progress.STOPPED;
     }
-    return waited || !untracedThreadExecutable ? Progress.ADVANCING : Progress.POLLING;
+    return waited || !needsPolling ? Progress.ADVANCING : Progress.POLLING;
   }
 
   /** Returns whether any thread was expected to trap. */
@@ -142,7 +145,8 @@ final class Stop {
   /** Returns whether every known thread is stopped. */
   private boolean examineThreads() throws IOException {
     blockedCalls.clear();
-    untracedThreadExecutable = false;
+    needsPolling = false;
+    continuedThreadFound = false;
     foreignTracerFound = false;
     Optional<TaskThread> previousThread = uninterruptibleThread;
     boolean stopped = true;
@@ -177,37 +181,36 @@ final class Stop {
     if (handover.isBeingRead(process)) {
       return true;
     }
+    continuedThreadFound |= !fallback.isStopInEffect(process, status) && !status.hasState('D');
     if (!handover.isLeftToDebugger(process)) {
       handover.beginSeize(thread);
       if (tree.trySeize(thread)) {
-        untracedThreadExecutable |= !process.signaled || !isInStop(status);
         return false;
       }
       if (!fallback.hasAffected(process) && isRefusalTransient(thread, status)) {
-        untracedThreadExecutable = true;
+        needsPolling = true;
         return false;
       }
     }
     boolean stopped = examineUntracedThread(process, thread, status);
-    untracedThreadExecutable |= !stopped;
+    needsPolling |= !stopped;
     return stopped;
   }
 
-  /** Another thread of the worker traces only briefly, and any tracer may just have detached. */
+  /**
+   * Another thread of the worker traces only briefly, any tracer may just have detached, and most
+   * execs end soon.
+   */
   private boolean isRefusalTransient(TrackedThread thread, ThreadStatus status) {
     int tracerId = status.getNumber("TracerPid");
+    Duration period = thread.inExec ? BLOCKED_CALL_DELAY : REFUSAL_RETRY_PERIOD;
     return tracerId != 0
         ? isWorkerThread(tracerId)
-        : System.nanoTime() - startNanos < REFUSAL_RETRY_PERIOD.toNanos()
-            && kernelWaits.mayTrace(thread.id);
+        : System.nanoTime() - startNanos < period.toNanos() && kernelWaits.mayTrace(thread.id);
   }
 
   private static boolean isWorkerThread(int threadId) {
     return Files.exists(Path.of("/proc/self/task/" + threadId));
-  }
-
-  private static boolean isInStop(ThreadStatus status) {
-    return status.hasState('T') || status.hasState('t');
   }
 
   private boolean examineUntracedThread(

@@ -155,8 +155,8 @@ public final class TaskFreezer implements Closeable {
   /** Returns the ID of a thread whose uninterruptible sleep delays the stop. */
   public Optional<Integer> findUninterruptibleThreadId() {
     return tracees
-        .findSeizedThread()
-        .filter(seized -> seized.readStatus(new ProcessTable()).hasState('D'))
+        .findBlockedSeize()
+        .filter(seized -> !seized.readStatus(new ProcessTable()).hasState('R'))
         .or(() -> currentStop.flatMap(Stop::findUninterruptibleThread))
         .map(TaskThread::threadId);
   }
@@ -364,13 +364,13 @@ public final class TaskFreezer implements Closeable {
       boolean changed = tracees.pollEvents();
       if (continuedWhileRead || stop.getHandover().mayHaveExecuted()) {
         reportContinuation(stop, currentListener);
-      } else if (!changed && stop.isInert()) {
+      } else if (!changed && reportedCalls.get().isEmpty() && stop.areAllThreadsTraced()) {
         tracees.restorePriorities();
         return VERIFICATION_INTERVAL.toNanos();
       }
     }
     Stop.Progress progress = stop.advanceStop();
-    if (reportedCalls.isPresent() && stop.isUntracedThreadExecutable()) {
+    if (reportedCalls.isPresent() && stop.hasContinuedThread()) {
       reportContinuation(stop, currentListener);
     }
     return switch (progress) {

@@ -20,6 +20,9 @@ final class TrackedThread {
   /** Whether it was not held, but certain to stop before it executes, in the last round. */
   boolean waitingInKernel;
 
+  /** Whether the last attempt to seize it has found it asleep inside exec. */
+  boolean inExec;
+
   TrackedThread(TaskThread id) {
     this.id = id;
   }

@@ -17,6 +17,8 @@ public final class ProcessTreeReader {
 
   private static final int MAX_PATH_BYTES = 64;
 
+  private static final String EXEC_PREFIX = SystemCall.EXECVE.getNumber() + " ";
+
   private final Arena arena = Arena.ofAuto();
   private final MemorySegment path = arena.allocate(MAX_PATH_BYTES);
   private final MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
@@ -37,16 +39,40 @@ public final class ProcessTreeReader {
 
   /** Returns an empty list if the thread is gone. */
   public List<Integer> listChildren(int pid, int threadId) throws ErrnoException {
-    path.setString(0, "/proc/" + pid + "/task/" + threadId + "/children");
+    return readFile(
+        "/proc/" + pid + "/task/" + threadId + "/children", buffer::readPids, List.of());
+  }
+
+  /** Returns whether the main thread of {@code pid} is known to sleep inside exec. */
+  public boolean isSleepingInExec(int pid) {
+    try {
+      return readFile(
+          "/proc/" + pid + "/syscall",
+          file -> buffer.readText(file, 0).startsWith(EXEC_PREFIX),
+          false);
+    } catch (ErrnoException _) {
+      // The file needs the permission to trace the process.
+      return false;
+    }
+  }
+
+  private <T> T readFile(String fileName, FileParser<T> parser, T goneResult)
+      throws ErrnoException {
+    path.setString(0, fileName);
     long result =
         SystemCall.OPENAT.tryInvokeFast(
             Descriptor.AT_FDCWD, path.address(), Descriptor.Access.READ.flags, 0, 0);
     if (isProcessGone(result)) {
-      return List.of();
+      return goneResult;
     }
     var file = new Descriptor(SystemCall.OPENAT.checkResult(result));
     try {
-      return buffer.readPids(file);
+      return parser.parseFile(file);
+    } catch (ErrnoException e) {
+      if (e.isProcessGone()) {
+        return goneResult;
+      }
+      throw e;
     } finally {
       SystemCall.CLOSE.tryInvokeOnce(file.getNumber(), 0, 0, 0, 0);
     }

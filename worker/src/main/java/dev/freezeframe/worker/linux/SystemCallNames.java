@@ -9,6 +9,7 @@ public final class SystemCallNames {
   private enum OtherCall {
     CLONE(56, 220),
     CLONE3(435, 435),
+    EXECVEAT(322, 281),
     FDATASYNC(75, 83),
     FORK(57, -1),
     FSYNC(74, 82),

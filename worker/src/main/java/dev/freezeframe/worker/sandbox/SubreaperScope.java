@@ -25,9 +25,15 @@ final class SubreaperScope implements ProcessScope {
 
   @Override
   public List<Integer> listOrphans(ReadBuffer buffer) throws IOException {
-    List<Integer> pids = supervisor.getSpawner().listOrphans(buffer);
-    pids.removeIf(pid -> !tagFilter.test(ProcessTags.readTag(pid)));
-    return pids;
+    while (true) {
+      List<Integer> allPids = supervisor.getSpawner().listOrphans(buffer);
+      List<Integer> pids =
+          allPids.stream().filter(pid -> tagFilter.test(ProcessTags.readTag(pid))).toList();
+      // Another thread can have reaped an orphan, whose tag and children the list then lacks.
+      if (allPids.stream().allMatch(pid -> ProcessTable.readGroupId(pid) >= 0)) {
+        return pids;
+      }
+    }
   }
 
   @Override

@@ -202,9 +202,11 @@ public final class TraceeSet {
     waits.restorePriorities();
   }
 
-  /** Returns the thread for which {@link #seizeThread} is waiting. Thread-safe. */
-  public Optional<TaskThread> findSeizedThread() {
-    return waits.findSeizedThread();
+  /**
+   * Returns the thread in whose process {@link #seizeThread} is waiting for an exec. Thread-safe.
+   */
+  public Optional<TaskThread> findBlockedSeize() {
+    return waits.findBlockedSeize();
   }
 
   /** Detaches a held thread that a pending SIGSTOP keeps from executing. */
@@ -264,6 +266,8 @@ public final class TraceeSet {
    * @param thawCount the number of thaws so far
    */
   public void resumeThreads(long thawCount) {
+    // A debugger can have taken a thread since the examination.
+    checkExpectedRegisters();
     tracees.sequencedValues().reversed().forEach(tracee -> tracee.resume(thawCount));
     tracees.values().removeIf(Tracee::isReleased);
     context.completions().searchForTracerIfDue();

@@ -78,9 +78,12 @@ final class TracerWaits {
     return event;
   }
 
-  /** Returns the thread that is being seized. Thread-safe. */
-  Optional<TaskThread> findSeizedThread() {
-    return currentCall instanceof Seize seize ? Optional.of(seize.thread()) : Optional.empty();
+  /** Returns the thread whose seize is waiting for an exec. Thread-safe. */
+  Optional<TaskThread> findBlockedSeize() {
+    return currentCall instanceof Seize seize
+            && System.nanoTime() - seize.startNanos() >= EXEC_ASSISTANCE_INTERVAL.toNanos()
+        ? Optional.of(seize.thread())
+        : Optional.empty();
   }
 
   /** Lasts until {@link #restorePriorities}. */

@@ -203,7 +203,7 @@ class DebugTest {
   @Test
   void workerHoldsAProcessAgainOnceItsDebuggerHasDetached() throws Exception {
     assumeDebuggerCanAttach();
-    assumeTrue(kind == LauncherKind.NAMESPACES_SIGNAL, "only there both hold and filter exist");
+    assumeTrue(kind.namespaces, "only there does the filter exist for every user");
     TestTask task =
         fixture.launchTask(
             """
@@ -242,7 +242,7 @@ class DebugTest {
   @Test
   void renewedHoldRefusesNoAttachmentOfADebugger() throws Exception {
     assumeDebuggerCanAttach();
-    assumeTrue(kind == LauncherKind.NAMESPACES_SIGNAL, "only there both hold and filter exist");
+    assumeTrue(kind.namespaces, "only there does the filter exist for every user");
     TestTask task =
         fixture.launchTask(
             """

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A signal of the signal freezer stays pending for a process that blocks it. */
+/** The signals of a stop without ptrace stay pending for a process that blocks them. */
 class BlockedSignalTest {
   private static final String WAIT = "echo >ready; until [ -e end ]; do sleep 0.01; done";
 
@@ -72,6 +72,7 @@ class BlockedSignalTest {
     TestTask task = fixture.launchTask("mkfifo fifo; exec perl -e '" + script + "'");
     waitUntil(() -> Files.exists(task.directory().resolve("ready")) || task.exit().isDone());
     assertThat(task.exit()).as(task.readLog()).isNotDone();
+    task.forbidTracing();
     task.stopSandbox();
     Files.createFile(task.directory().resolve("end"));
     task.sandbox().thaw();

@@ -312,10 +312,6 @@ class DisturbanceTest {
     for (TestTask task : List.of(child, main)) {
       LauncherFixture.sendSignal("ALRM", findSleep(task).orElseThrow());
     }
-    if (kind.cgroup) {
-      waitUntil(() -> findSleep(child).isEmpty());
-      main.waitForExit();
-    }
     child.sandbox().permitTracing(child.listPids().getFirst()).close();
 
     for (TestTask task : List.of(child, main)) {
@@ -404,7 +400,7 @@ class DisturbanceTest {
   void stopOfAnyLengthDisturbsItsObservers() throws Exception {
     addCase("plain wait_untraced", UNDISTURBED);
     addCase("bash -c 'set -m; sleep 600; exit 1'", UNDISTURBED);
-    addSignalCase("plain trace", ".* has a tracer, .*");
+    addCase("plain trace", kind.cgroup ? UNDISTURBED : ".* has a tracer, .*");
     addSignalCase("plain wait_continued", ".* is notified when a child stops or continues");
     addSignalCase("plain signalfd", ".* is notified when a child stops or continues");
     addSignalCase("sh -c 'trap : CONT; sleep 600; :'", ".* handles SIGCONT");
@@ -444,6 +440,7 @@ class DisturbanceTest {
   void watcherThatMayHangIsKilledAtTheThaw() throws Exception {
     assumeTrue(!kind.cgroup, "a watcher does not see a cgroup stop");
     TestTask task = addCase("plain signalfd", "");
+    task.forbidTracing();
 
     waitUntilBlocked();
     stopAndThaw(Duration.ZERO);
@@ -487,8 +484,12 @@ class DisturbanceTest {
     return task;
   }
 
+  /** Adds a command that notices only a stop with signals. */
   private void addSignalCase(String command, String expectedPattern) throws IOException {
-    addCase(command, kind.cgroup ? UNDISTURBED : expectedPattern);
+    addCase(command, UNDISTURBED);
+    if (!kind.cgroup) {
+      addCase(command, expectedPattern).forbidTracing();
+    }
   }
 
   private static Optional<Integer> findSleep(TestTask task) {

@@ -95,6 +95,92 @@ class FreezerTest {
   }
 
   @Test
+  void stopsChainOfForksWithoutDelays(@TempDir Path directory) throws Exception {
+    fixture.policy = SchedulingPolicy.NORMAL;
+    assertStopsHold(TestPrograms.compileProgram(directory, "fork_chain") + "; sleep 600");
+  }
+
+  @Test
+  void stopsOrphansOfASubreaperThatIgnoresItsChildren() throws Exception {
+    assertStopsHold(
+        """
+        python3 -c 'import ctypes, os, signal, time
+        PR_SET_CHILD_SUBREAPER = 36
+        ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        file = open("heartbeat", "ab", 0)
+        if os.fork(): time.sleep(600)
+        while True:
+          if os.fork() == 0:
+            if os.fork() == 0:
+              for _ in range(5): file.write(b"."); time.sleep(0.002)
+            os._exit(0)
+          time.sleep(0.001)'; true
+        """);
+  }
+
+  @Test
+  void stopsProcessThatTheTaskTracesItself() throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/bin/strace")), "strace is not installed");
+    String command = "strace -f -o /dev/null sh -c '" + HEARTBEAT_LOOP + "'; true";
+    if (kind.cgroup) {
+      assertStopsHold(command);
+      return;
+    }
+    TestTask task = fixture.launchTask(command);
+    task.waitForHeartbeat();
+
+    task.stopSandbox();
+    task.assertNoHeartbeat();
+    task.sandbox().thaw();
+
+    assertThat(task.waitForExit()).isEqualTo(new SandboxExit.Signaled(9));
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message()).contains("has a tracer");
+  }
+
+  @Test
+  void signalsAloneHideTheStopFromAJobControlShell() throws Exception {
+    assertStopsHold(
+        "bash -c 'set -m; sh -c \"" + HEARTBEAT_LOOP + "\"; exit 1'", /* traceable= */ false);
+  }
+
+  @Test
+  void signalsAloneStopAForkStorm() throws Exception {
+    assertStopsHold(
+        "for i in 1 2 3; do while :; do (echo >>heartbeat &); done & done; wait",
+        /* traceable= */ false);
+  }
+
+  @Test
+  void taskReceivesNoSignalAndNoWaitStatus() throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            """
+            exec python3 -c 'import os, signal, time
+            signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+            is_parent = os.fork() != 0
+            while not os.path.exists("end"):
+              open("heartbeat", "ab", 0).write(b"." * is_parent)
+              assert not signal.sigpending() or os.path.exists("end")
+              if is_parent: assert not os.waitid(os.P_ALL, 0, os.WEXITED | os.WSTOPPED | os.WCONTINUED | os.WNOHANG | os.WNOWAIT) or os.path.exists("end")
+              time.sleep(0.001)
+            if is_parent: assert os.wait()[1] == 0'
+            """);
+
+    for (int cycle = 0; cycle < 20; cycle++) {
+      task.waitForHeartbeat();
+      task.stopSandbox();
+      task.sandbox().thaw();
+    }
+    task.waitForHeartbeat();
+    task.stopSandbox();
+    Files.createFile(task.directory().resolve("end"));
+    task.sandbox().thaw();
+
+    assertThat(task.waitForOutput()).isEmpty();
+  }
+
+  @Test
   void stopsThreadsAndTheirChildrenAfterMainThreadExits() throws Exception {
     assertStopsHold(
         """
@@ -214,7 +300,6 @@ class FreezerTest {
 
   @Test
   void reportsAndStopsProcessThatWasContinuedExternally() throws Exception {
-    assumeTrue(!kind.cgroup, "SIGCONT does not affect a frozen cgroup");
     TestTask task = fixture.launchTask(HEARTBEAT_LOOP);
     task.waitForHeartbeat();
     var listener = new RecordingListener();
@@ -236,7 +321,6 @@ class FreezerTest {
 
   @Test
   void reportsProcessThatADebuggerHasContinuedBetweenTwoVerifications() throws Exception {
-    assumeTrue(!kind.cgroup, "a debugger cannot continue a frozen cgroup");
     fixture.policy = SchedulingPolicy.NORMAL;
     TestTask task = fixture.launchTask("while :; do echo >>heartbeat; done");
     task.waitForHeartbeat();
@@ -275,7 +359,6 @@ class FreezerTest {
 
   @Test
   void continueSignalLetsNoParentExecuteThatWaitsInVfork() throws Exception {
-    assumeTrue(!kind.cgroup, "SIGCONT does not affect a frozen cgroup");
     // The child blocks in the open of the FIFO, before its exec.
     TestTask task =
         fixture.launchTask(
@@ -327,7 +410,6 @@ class FreezerTest {
 
   @Test
   void hidesStopOfProcessGroupsFromJobControlShell() throws Exception {
-    // Each level of the tree costs the first stop a walk, so that it comes to signal the group.
     TestTask task =
         fixture.launchTask(
             """
@@ -371,6 +453,7 @@ class FreezerTest {
     TestTask task = fixture.launchTask("while :; do echo >>heartbeat; done");
     try {
       task.waitForHeartbeat();
+      task.forbidTracing();
       Files.writeString(cgroup.resolve("cgroup.procs"), task.listPids().getFirst().toString());
       Files.writeString(cgroup.resolve("cgroup.freeze"), "1");
       waitUntil(() -> Files.readString(cgroup.resolve("cgroup.events")).contains("frozen 1"));
@@ -401,7 +484,14 @@ class FreezerTest {
   }
 
   private void assertStopsHold(String command) throws Exception {
+    assertStopsHold(command, /* traceable= */ true);
+  }
+
+  private void assertStopsHold(String command, boolean traceable) throws Exception {
     TestTask task = fixture.launchTask(command);
+    if (!traceable) {
+      task.forbidTracing();
+    }
     for (int cycle = 0; cycle < 30; cycle++) {
       task.waitForHeartbeat();
       task.stopSandbox();

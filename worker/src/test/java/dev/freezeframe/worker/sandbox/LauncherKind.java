@@ -1,6 +1,8 @@
 package dev.freezeframe.worker.sandbox;
 
-/** The combinations of isolation and freezer, all of which pass the same tests. */
+/**
+ * The combinations of isolation and the fallback for untraceable threads. All pass the same tests.
+ */
 public enum LauncherKind {
   NAMESPACES_SIGNAL(true, false),
   NAMESPACES_CGROUP(true, true),

@@ -13,6 +13,8 @@ public final class RecordingListener implements StopListener {
   /** Kept apart from the events, because any stop can be delayed on a loaded machine. */
   public final List<DelayReason> delayReasons = new CopyOnWriteArrayList<>();
 
+  public volatile List<String> blockedCalls = List.of();
+
   public String takeEvent() throws InterruptedException {
     return events.poll(LauncherFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
@@ -20,6 +22,11 @@ public final class RecordingListener implements StopListener {
   @Override
   public void onStopped() {
     events.add("stopped");
+  }
+
+  @Override
+  public void onBlockedCallsChanged(List<String> descriptions) {
+    blockedCalls = descriptions;
   }
 
   @Override

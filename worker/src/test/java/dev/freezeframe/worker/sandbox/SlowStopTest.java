@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,7 +88,9 @@ class SlowStopTest {
     task.sandbox().thaw();
     task.waitForHeartbeat();
     waitUntil(
-        () -> task.sandbox().listProcesses().stream().allMatch(process -> process.state() != 'T'));
+        () ->
+            task.sandbox().listProcesses().stream()
+                .allMatch(process -> process.state() != 'T' && process.state() != 't'));
 
     fixture.feedWatchdog(Duration.ZERO);
     assertThat(task.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
@@ -137,6 +140,7 @@ class SlowStopTest {
     TestTask task =
         fixture.launchTask("exec bash -c 'set -m; sh -c \"" + HEARTBEAT_LOOP + "\"; exit 1'");
     task.waitForHeartbeat();
+    task.forbidTracing();
 
     try (var _ = suspendProcess(task.listPids().getFirst())) {
       stopWithoutLease(task);
@@ -149,16 +153,33 @@ class SlowStopTest {
   void killsATaskThatWaitsForAFileServer() throws Exception {
     TestTask task = launchTaskThatWaitsForFileServer();
 
-    stopWithoutLease(task);
+    RecordingListener listener = stopWithoutLease(task);
 
+    assertThat(listener.takeEvent()).isEqualTo("stopped");
+    assertThat(listener.blockedCalls).singleElement().asString().endsWith("in close");
     assertThat(task.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
   }
 
   @Test
-  void thawKillsATaskWhoseCallsCannotBeExamined() throws Exception {
-    // No tracer can attach to a thread that is inside exec.
+  void blockedExecDelaysNeitherTheStopNorTheThaw() throws Exception {
     TestTask task = launchTaskThatWaitsForFileServer("exec");
-    task.sandbox().requestStop(new RecordingListener());
+    var listener = new RecordingListener();
+    var thawed = new CompletableFuture<Boolean>();
+
+    task.stopSandbox(listener);
+    task.sandbox().thaw();
+    task.sandbox().awaitThaw(() -> thawed.complete(true));
+
+    assertThat(listener.blockedCalls).singleElement().asString().endsWith("in execve");
+    waitUntil(thawed::isDone);
+    assertThat(task.exit()).isNotDone();
+  }
+
+  @Test
+  void thawKillsATaskWhoseCallsCannotBeExamined() throws Exception {
+    // No tracer can attach to any thread of a process that is inside exec.
+    TestTask task = launchTaskThatWaitsForFileServer("exec-in-thread");
+    requestStopAndWaitForDelay(task);
 
     task.sandbox().thaw();
 
@@ -168,7 +189,7 @@ class SlowStopTest {
 
   @Test
   void blockedReadOfAWaitChannelDelaysNoOtherStop() throws Exception {
-    TestTask blockedTask = launchTaskThatWaitsForFileServer();
+    TestTask blockedTask = launchTaskThatWaitsForFileServer("exec-in-thread");
     TestTask otherTask = fixture.launchTask(HEARTBEAT_LOOP);
     otherTask.waitForHeartbeat();
 
@@ -181,7 +202,7 @@ class SlowStopTest {
 
   @Test
   void blockedReadOfAWaitChannelDelaysNoVirtualThread() throws Exception {
-    TestTask blockedTask = launchTaskThatWaitsForFileServer();
+    TestTask blockedTask = launchTaskThatWaitsForFileServer("exec-in-thread");
 
     try (var _ = blockWaitChannel(blockedTask.listPids().getLast())) {
       for (int index = 0; index <= Runtime.getRuntime().availableProcessors(); index++) {

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.sandbox;
 
 import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -63,7 +65,7 @@ class SystemCallHandlerTest {
 
   @ParameterizedTest
   @EnumSource(names = {"NAMESPACES_SIGNAL", "NAMESPACES_CGROUP"})
-  void stopsAThreadThatWaitsForTheHandlerOnceItsCallHasBeenAnswered(LauncherKind kind)
+  void threadThatWaitsForTheHandlerIsStoppedAndExecutesNothingAfterItsCall(LauncherKind kind)
       throws Exception {
     try (var fixture = new LauncherFixture(directory, kind)) {
       var handler = new GatedHandler(1);
@@ -71,12 +73,17 @@ class SystemCallHandlerTest {
       waitUntil(handler.receivedCalls()::tryAcquire);
       var listener = new RecordingListener();
 
-      task.sandbox().requestStop(listener);
-      waitUntil(() -> listener.delayReasons.contains(StopListener.DelayReason.UNINTERRUPTIBLE_IO));
-      assertThat(listener.events).isEmpty();
-      handler.permits().release();
+      task.stopSandbox(listener);
 
-      assertThat(listener.takeEvent()).isEqualTo("stopped");
+      assertThat(listener.blockedCalls).singleElement().asString().matches("mkfifo .* in mknodat");
+      assertThatThrownBy(() -> task.sandbox().waitForBlockedCalls(Duration.ZERO))
+          .hasMessageContaining("in mknodat");
+      handler.permits().release();
+      task.sandbox().waitForBlockedCalls(LauncherFixture.TIMEOUT);
+      assertThat(task.sandbox().listProcesses())
+          .extracting(SandboxProcess::state)
+          .containsOnly('t');
+      assertThat(listener.events).isEmpty();
       assertThat(task.directory().resolve("fifo")).exists();
       assertThat(task.directory().resolve("after")).doesNotExist();
       task.sandbox().thaw();

@@ -42,6 +42,11 @@ public record TestTask(Sandbox sandbox, Path directory, CompletableFuture<Sandbo
         .isEqualTo("stopped");
   }
 
+  /** Makes all later stops use SIGSTOP, as they do if the worker may not trace the task. */
+  void forbidTracing() throws IOException {
+    var _ = sandbox.permitDebuggers(_ -> true);
+  }
+
   /** Returns once the stop is confirmed or the sandbox has exited. */
   void tryStopSandbox() {
     var listener = new RecordingListener();

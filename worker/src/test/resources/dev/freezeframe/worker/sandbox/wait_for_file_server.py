@@ -1,7 +1,8 @@
 """Makes a child flush a file whose FUSE server never answers, and then writes the file "heartbeat".
 
 Once it has a pending signal, the child sleeps uninterruptibly. With the argument "exec", the child
-executes the file instead, and the server never answers its read.
+executes the file instead, and the server never answers its read. With "exec-in-thread", a second
+thread of the child does so.
 """
 
 import ctypes
@@ -9,6 +10,7 @@ import os
 import signal
 import struct
 import sys
+import threading
 from pathlib import Path
 
 FUSE_GETATTR = 3
@@ -20,7 +22,7 @@ ENOSYS = 38
 HEADER_BYTES = 16
 REPLIES = {FUSE_INIT: struct.pack("4I2HI", 7, 22, 0, 0, 0, 0, 4096), FUSE_OPEN: bytes(16)}
 
-executes_file = sys.argv[1:] == ["exec"]
+executes_file = sys.argv[1].startswith("exec")
 if executes_file:
     # An executable regular file of 4,096 bytes.
     REPLIES[FUSE_GETATTR] = struct.pack("16x2Q44x2I20x", 1, 4096, 0o100755, 1)
@@ -33,6 +35,9 @@ if ctypes.CDLL(None).mount(b"test", b"file", b"fuse", 0, options) != 0:
 
 if os.fork() == 0:
     os.close(device)
+    if sys.argv[1] == "exec-in-thread":
+        threading.Thread(target=os.execv, args=("file", ["file"])).start()
+        signal.pause()
     if executes_file:
         os.execv("file", ["file"])
     os.close(os.open("file", os.O_RDONLY))
