@@ -33,6 +33,10 @@ class DisturbedAttemptIT {
               pass
       """;
 
+  /** Begins a script whose first three attempts report that they are ready, and end at any stop. */
+  private static final String THREE_SENSITIVE_ATTEMPTS =
+      "if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then %s; fi\n".formatted(createSensitiveScript("exit"));
+
   @RegisterExtension
   static final TestCluster cluster = new TestCluster("--workers", 2, "--slots", 4);
 
@@ -296,8 +300,8 @@ class DisturbedAttemptIT {
   @Test
   void pollingTaskWithAChannelFinishesUnderRepeatedPauses() throws InterruptedException {
     String script =
-        """
-        if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; fi
+        THREE_SENSITIVE_ATTEMPTS
+            + """
         (wait_for_gate end; : >done) & echo >>$PROBE/ready
         until [ -e done ]; do sleep 1; done
         """;
@@ -320,12 +324,12 @@ class DisturbedAttemptIT {
 
   private void assertSlowlyPollingTaskFinishes(String sleepCommand) throws InterruptedException {
     String script =
-        """
-        if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; fi
+        THREE_SENSITIVE_ATTEMPTS
+            + """
         (wait_for_gate end; : >done) &
         until [ -e done ]; do %s & echo >>$PROBE/ready; wait $!; done
         """
-            .formatted(sleepCommand);
+                .formatted(sleepCommand);
     addTaskWithUsleep("test", script).sendsTo("receiver");
 
     assertFourthAttemptSurvivesPauses(3);
@@ -347,14 +351,14 @@ class DisturbedAttemptIT {
   /** The loop gives its job 12 s, and the job needs 1 s after the last pause. */
   private void assertFourthAttemptKeepsItsSleeps(String sleepCommand) throws InterruptedException {
     String script =
-        """
-        if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; fi
+        THREE_SENSITIVE_ATTEMPTS
+            + """
         (wait_for_gate end; sleep 1; : >done) & echo >>$PROBE/ready
         for index in 1 2 3 4 5 6 7 8; do [ -e done ] || %s; done
         if [ -e done ]; then printf complete; else printf truncated; fi >result
         wait
         """
-            .formatted(sleepCommand);
+                .formatted(sleepCommand);
     addTaskWithUsleep("test", script).sendsTo("receiver").outputs("result");
     workflow.addTask("receiver", "true");
     TestRun run = workflow.submit();
@@ -449,8 +453,8 @@ class DisturbedAttemptIT {
   @Test
   void sleepIsNotExtendedBeyondItsTimeout() throws InterruptedException {
     String script =
-        """
-        if [ $FREEZEFRAME_ATTEMPT -le 3 ]; then trap exit CONT; echo >>$PROBE/ready; wait_for_gate end; fi
+        THREE_SENSITIVE_ATTEMPTS
+            + """
         timeout 30 sh -c 'echo >>$PROBE/ready; exec sleep 20'
         """;
     workflow.addTask("test", probe.createCommand(script)).sendsTo("receiver");
