@@ -97,7 +97,7 @@ public final class WorkerCommand extends NodeCommand {
   @Option(
       names = "--cgroup-directory",
       paramLabel = "DIRECTORY",
-      description = "A delegated cgroup v2 directory, which selects the cgroup freezer.")
+      description = "A delegated cgroup v2 directory, for freezing tasks that cannot be traced.")
   void setCgroupDirectory(Path directory) {
     entries.put(NodeProperties.CGROUP_DIRECTORY, directory.toAbsolutePath());
   }

@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param dataDirectory the worker's data directory; the launcher owns its {@code launcher} child
  * @param hiddenPaths existing files and directories that appear empty to tasks in namespaces
- * @param cgroupDirectory a delegated cgroup v2 directory, which selects the cgroup freezer
+ * @param cgroupDirectory a delegated cgroup v2 directory, for threads that cannot be traced
  * @param mode whether sandboxes use namespaces
  */
 public record LauncherOptions(

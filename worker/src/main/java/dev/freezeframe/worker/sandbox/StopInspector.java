@@ -19,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -45,6 +46,12 @@ final class StopInspector {
 
   /** Far longer than a starved task needs from a reply to its own record of it. */
   private static final Duration SAFEPOINT_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration STOP_QUIET_PERIOD = Duration.ofMillis(20);
+  private static final Duration MAX_YIELD_TIME = Duration.ofSeconds(1);
+
+  /** When a stop of any sandbox was last requested or confirmed. */
+  private static volatile long lastStopNanos = System.nanoTime();
 
   private static final int THREAD_COUNT = 2;
 
@@ -118,7 +125,12 @@ final class StopInspector {
     discardBarrier = barrier;
   }
 
+  private static void recordStopProgress() {
+    lastStopNanos = System.nanoTime();
+  }
+
   void beginStop() {
+    recordStopProgress();
     currentHold = Optional.empty();
     detector.beginStop(hasCgroup);
   }
@@ -285,6 +297,7 @@ final class StopInspector {
   }
 
   void confirmStop() {
+    recordStopProgress();
     detector.confirmStop();
     scheduleInspection(++confirmationCount, System.nanoTime(), 0);
   }
@@ -335,17 +348,27 @@ final class StopInspector {
 
   private void inspectInBackground(Inspection inspection, Consumer<Findings> onInspected) {
     var result = new CompletableFuture<Findings>();
+    long requestNanos = System.nanoTime();
     // The timeout excludes the time in the queue, which belongs to other tasks.
     var _ =
         result
             .completeAsync(
                 () -> {
+                  yieldToStops(requestNanos);
                   var _ = result.orTimeout(INSPECTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
                   return inspection.inspectProcesses(sandbox.listPids(new ProcessTable()));
                 },
                 EXECUTOR)
             .exceptionally(inspection::describeFailure)
             .thenAccept(findings -> loop.submitAction(() -> onInspected.accept(findings)));
+  }
+
+  /** The inspections of one pause can still be queued when the next needs the CPU. */
+  private static void yieldToStops(long requestNanos) {
+    while (System.nanoTime() - lastStopNanos < STOP_QUIET_PERIOD.toNanos()
+        && System.nanoTime() - requestNanos < MAX_YIELD_TIME.toNanos()) {
+      LockSupport.parkNanos(STOP_QUIET_PERIOD.toNanos() / 4);
+    }
   }
 
   /** Returns false if the sandbox has to be killed instead of thawed. */

@@ -136,7 +136,10 @@ final class StopRequest implements TaskFreezer.Listener {
     }
     if (!calls.equals(blockedCalls)) {
       blockedCalls = calls;
-      listener.onBlockedCallsChanged(describeBlockedCalls());
+      List<String> descriptions = describeBlockedCalls();
+      listener.onBlockedCallsChanged(descriptions);
+      DELAY_LOG_EXECUTOR.execute(
+          () -> LOGGER.info("the blocked calls of a stopped task are now {}", descriptions));
     }
     if (!confirmed) {
       confirmed = true;
