@@ -1,2 +1,2 @@
-/** Stops and continues the processes of a sandbox, with signals or with a cgroup. */
+/** Stops and continues the processes of a sandbox, with ptrace wherever it may. */
 package dev.freezeframe.worker.freezer;

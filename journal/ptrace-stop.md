@@ -1,0 +1,62 @@
+# Stopping with ptrace alone
+
+## The problem
+
+At 817b4cac a stop sent SIGSTOP, confirmed it with two procfs walks, seized every thread, and walked twice more: 14 reads per process, on the
+one thread that supervises all sandboxes. 8,000 idle threads took 1.2 s, and another run's pause waited 1.1 s behind them. The signals were
+visible, so every stop also needed a search for processes that notice them. That search was quadratic: the thaw of two tasks with 2,000
+processes each took 18 s, and discarded them and a bystander. A thread in uninterruptible sleep kept a whole run partially frozen.
+
+## Options
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| Mechanism | Seize and interrupt. The threads were being seized anyway. | The cgroup freezer needs delegation, was twice as slow as signals with 3,000 tasks (freezers.md), and a frozen thread can execute no injected call. |
+| Tracer threads | One per sandbox | A shared one saves context switches, but a seize blocks while its target is inside `execve`. |
+| Confirmation | `waitid(P_PID, WNOWAIT)`, blocking | `P_ALL` walks the list of tracees on every call. Polling from 100 threads per core would take the CPU from the tasks that need it to stop. Neither was measured. |
+| Timeout of that wait | A monitor thread sends SIGURG | A POSIX timer per thread would not resolve the deadlock below. |
+| Finding children | Read the lists at once, and again after the traps | `PTRACE_O_TRACEFORK` misses a fork that has already begun. Waiting for each level costs a scheduling round per level. |
+| Priorities | Raised after 1 ms without a trap | Raising them always costs six system calls per thread. |
+
+The old freezer signaled process groups to catch a chain of forks. A seize catches up without that, in a test whose C processes do nothing
+but fork and exit. Group signals remain only for a lapsed lease, where a starved thread can be in the middle of a fork.
+
+## Decisions at the edges
+
+| Case | Decision |
+| --- | --- |
+| The task's own debugger, Yama, a process that is not dumpable | The cgroup freezer if there is one, otherwise SIGSTOP, for those threads alone |
+| The worker dies | `PTRACE_O_EXITKILL` kills the tracees before the kernel detaches them. |
+| The worker stalls | Held threads stay held. The watchdog kills what is unconfirmed. |
+| A lapsed lease | The same stop. A blocked call that may wait for a file server keeps the watchdog armed. |
+| `backtrace`, gdb in `exec` | One process is handed over in a signal stop, with or without a cgroup. In a frozen cgroup gdb used to hang. |
+| Uninterruptible sleep | Counts as stopped after 10 ms, except in a call that can start a process, whose child would execute. |
+
+A seize needs the lock that `execve` holds, and an `execve` waits until the tracer has reaped the other threads of its process. The tracer
+can therefore deadlock, and the seize restarts after every signal. The monitor thread reaps those threads instead.
+
+## Wrong guesses
+
+- An `execve` that waits for its file was expected to show the state `D`. On FUSE it shows `S` until it gets a signal, so the check before a
+  seize reads the call number.
+- With 8,000 threads the supervisor used twice the tracer's CPU time. The cause was the watch of sleeping threads' timers, which read a status
+  file for each. It now makes one `getpgid` call.
+- `WritebackMonitor` was suspected of the stalls that delayed freezes in the nightly. It syncs only without an intact volatile overlay, and
+  those workers had one. It is unchanged.
+
+## Figures
+
+One worker as root on eight cores of a machine with a load average of 45 to 125, median of five pauses, one run. The earlier figures are from
+another machine. The pause still includes the cut backup.
+
+| Load | Pause at 817b4cac | Pause | Slowest confirmation | Bare SIGSTOP and `waitid` |
+| --- | --- | --- | --- | --- |
+| 1 task with 8,000 idle threads | 1,205 ms | 315 ms | 208 ms | 35 ms |
+| Another run's pause meanwhile | 1,138 ms | 24 ms | | |
+| 64 tasks with 64 idle threads | 236 ms | 125 ms | 45 ms | 8 ms |
+| 64 tasks with 8 spinning threads | 51 ms | 42 ms | 19 ms | 107 ms |
+
+Two tasks with 2,000 processes each thaw in 0.54 s instead of 18.5 s, and nothing is discarded.
+
+With 8,000 threads the tracer spends a quarter of its time in `ptrace`, mostly waking the threads, and about as much in opening each thread's
+`children` file. Counting the processes of the PID namespace could replace those files.
