@@ -60,3 +60,21 @@ Two tasks with 2,000 processes each thaw in 0.54 s instead of 18.5 s, and nothin
 
 With 8,000 threads the tracer spends a quarter of its time in `ptrace`, mostly waking the threads, and about as much in opening each thread's
 `children` file. Counting the processes of the PID namespace could replace those files.
+
+As an ordinary user, at a load average of 65, the 8,000 threads took 365 ms (slowest confirmation 213, bare 39), and the thaw of the 4,000 processes 0.49 s.
+
+### 3,000 tasks
+
+`all-live` with the `flink_cut` traffic, 32 workers as root on an idle 32-core machine, and 150 pauses at intervals of 50 ms. Both sides already
+acknowledge without waiting for the cut backup, and neither lets inspections yield to stops. They alternated three times. Times are in milliseconds.
+
+| | Signals | ptrace |
+| --- | --- | --- |
+| Freeze, p50 and p99 of the first 100 pauses | 186, 105, 167 and 1,670, 2,637, 3,297 | Not recorded |
+| Second slowest freeze of 150 | | 146, 2,019, 599 |
+| Slowest confirmation, p50 | | 51, 49, 50 |
+| The whole benchmark | Did not end within 100 s | 71, 77, 69 s |
+| Checks | Not reached | 1, 4 and 1 violations, whose text was not recorded |
+
+Every freeze of over 400 ms was among the first 16. Two smaller runs with as many tasks per worker, of 120 and 500 pauses, passed their checks.
+In one of them the tracers used 18% of a worker's CPU time, the supervisor 20%, the inspections 13%, and the task sockets and connections 38%.
