@@ -91,6 +91,22 @@ final class FallbackStop {
     return false;
   }
 
+  /**
+   * Signals {@code thread} without waiting for a parent in the same process group, which is no
+   * job-control shell. Returns false if another parent has yet to stop.
+   */
+  boolean trySendEarlyStop(TrackedProcess process, TrackedThread thread) {
+    int groupId = ProcessTable.readGroupId(process.pid);
+    if (process
+        .parent
+        .filter(parent -> !parent.stopped && ProcessTable.readGroupId(parent.pid) != groupId)
+        .isPresent()) {
+      return false;
+    }
+    sendStop(process, thread);
+    return true;
+  }
+
   /** A signal to the process would let its other threads execute until one had acted on it. */
   void sendStop(TrackedProcess process, TrackedThread thread) {
     recordSignal(process);

@@ -54,7 +54,7 @@ final class KernelWaits {
             thread.pid(),
             thread.readStatus(table).getField("Name"),
             name,
-            seesFileServer(thread.pid())));
+            seesFileServer(thread)));
   }
 
   /** Returns whether {@code number} is fork, clone or vfork on i386 and on 32-bit Arm. */
@@ -63,11 +63,13 @@ final class KernelWaits {
   }
 
   /**
-   * Returns whether a thread of {@code pid} that sleeps uninterruptibly may be waiting for a file
+   * Returns whether {@code thread}, if it sleeps uninterruptibly, may be waiting for a file
    * server. Its request could then take effect when a partition heals, however much later that is.
    */
-  boolean seesFileServer(int pid) {
-    return table.readText(pid, "mounts").lines().anyMatch(REMOTE_MOUNT.asPredicate());
+  boolean seesFileServer(TaskThread thread) {
+    // The file of the process is unreadable once its main thread has exited.
+    String mounts = readFile(thread, "mounts");
+    return mounts.isEmpty() || mounts.lines().anyMatch(REMOTE_MOUNT.asPredicate());
   }
 
   /** Returns whether the worker has the permission that both ptrace and this file require. */

@@ -8,17 +8,21 @@ import dev.freezeframe.worker.tracer.TraceeSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.function.IntPredicate;
 
 /**
- * Finds the threads of a task for one stop, and seizes each as soon as it is found.
+ * Finds and seizes the threads of a task for one stop.
+ *
+ * <p>Children are seized before their parents, and main threads last, because a running thread can
+ * notice a traced one. A leak checker cannot attach to its traced parent. The kernel queues an
+ * ignored signal for a traced thread, and interrupts the call of another thread with it.
  *
  * <p>The tree is complete once a scan that began with every known thread stopped has found no
  * change. A stopped thread starts nothing, so any unknown process is the descendant of a known
@@ -35,7 +39,7 @@ final class ProcessTree {
   /** In order of discovery, which puts parents before their children. */
   private final SequencedMap<Integer, TrackedProcess> processesByPid = new LinkedHashMap<>();
 
-  private final Queue<TrackedProcess> newProcesses = new ArrayDeque<>();
+  private final Deque<TrackedProcess> newProcesses = new ArrayDeque<>();
   private boolean changed;
 
   /** The processes that match {@code isLeftToDebugger} are found, but not seized. */
@@ -61,19 +65,34 @@ final class ProcessTree {
     return Optional.ofNullable(processesByPid.get(pid));
   }
 
-  /** Returns whether a thread or process has appeared or disappeared. */
+  /** Returns whether a thread or process has appeared or disappeared since the last scan. */
   boolean scanTree() throws IOException {
-    changed = false;
     for (TrackedProcess process : new ArrayList<>(getProcesses().reversed())) {
       if (!process.settled) {
-        scanProcess(process, /* isNew= */ false);
+        scanProcess(process);
       }
     }
     addProcesses(rootSource.listRootPids(), Optional.empty());
-    while (!newProcesses.isEmpty()) {
-      scanProcess(newProcesses.remove(), /* isNew= */ true);
+    seizeNewProcesses();
+    boolean hasChanged = changed;
+    changed = false;
+    return hasChanged;
+  }
+
+  /**
+   * Adds the unknown threads without a ptrace request, and returns whether there were any. The next
+   * round seizes them.
+   */
+  boolean addUnseizedThreads(ProcessTable table) throws IOException {
+    boolean added = false;
+    for (int pid : table.listTrees(rootSource.listRootPids())) {
+      Optional<TrackedProcess> parent =
+          table.readStatus(pid).flatMap(status -> findProcess(status.parentPid()));
+      TrackedProcess process =
+          processesByPid.computeIfAbsent(pid, _ -> new TrackedProcess(pid, parent));
+      added |= !addThreads(process, ProcessTable.listThreadIds(pid)).isEmpty();
     }
-    return changed;
+    return added;
   }
 
   /** Returns whether {@code thread} is now traced. */
@@ -92,36 +111,61 @@ final class ProcessTree {
       if (!processesByPid.containsKey(pid)) {
         var process = new TrackedProcess(pid, parent);
         processesByPid.put(pid, process);
-        newProcesses.add(process);
-        addThread(process, pid);
+        newProcesses.push(process);
+        changed = true;
       }
     }
   }
 
-  private void addThread(TrackedProcess process, int threadId) {
-    changed = true;
-    TrackedThread thread = process.addThread(threadId);
-    hooks.beforeInterrupt(thread.id);
-    if (isLeftToDebugger.test(process.pid)) {
-      thread.tracee = tracees.findTracee(threadId);
-    } else {
-      trySeize(thread);
+  /** Depth first, so that a process has little time to start a child before it is seized. */
+  private void seizeNewProcesses() throws IOException {
+    while (!newProcesses.isEmpty()) {
+      TrackedProcess process = newProcesses.element();
+      if (process.childrenListed) {
+        updateThreads(newProcesses.pop());
+      } else {
+        process.childrenListed = true;
+        addProcesses(reader.listChildren(process.pid, process.pid), Optional.of(process));
+      }
     }
   }
 
-  /** In a process that {@code isNew}, most threads have yet to stop, so only the first is read. */
-  private void scanProcess(TrackedProcess process, boolean isNew) throws IOException {
-    TrackedThread mainThread = process.threadsById.get(process.pid);
-    if (isNew && mainThread != null) {
-      mainThread.tracee.ifPresent(tracees::pollEvent);
+  /** Returns those of {@code threadIds} that were unknown. */
+  private List<TrackedThread> addThreads(TrackedProcess process, List<Integer> threadIds) {
+    List<TrackedThread> threads = new ArrayList<>();
+    for (int threadId : threadIds) {
+      if (!process.threadsById.containsKey(threadId)) {
+        TrackedThread thread = process.addThread(threadId);
+        thread.tracee = tracees.findTracee(threadId);
+        hooks.beforeInterrupt(thread.id);
+        threads.add(thread);
+        changed = true;
+      }
     }
-    boolean complete = updateThreads(process);
+    return threads;
+  }
+
+  private void seizeThreads(TrackedProcess process, List<Integer> threadIds) {
+    List<TrackedThread> threads = addThreads(process, threadIds);
+    if (!isLeftToDebugger.test(process.pid)) {
+      threads.reversed().forEach(this::trySeize);
+    }
+  }
+
+  private void scanProcess(TrackedProcess process) throws IOException {
+    TrackedThread mainThread = process.threadsById.get(process.pid);
+    boolean settled = updateThreads(process);
     // After the count, this proves that no exec of another thread has replaced the main thread.
     if (mainThread != null && mainThread.isHeld()) {
       changed |= tracees.pollEvent(mainThread.tracee.orElseThrow());
     }
+    // An exiting thread passes its children to another, which must therefore be read after it.
+    for (TrackedThread thread : process.getThreads()) {
+      if (!thread.isHeld() && process.threadsById.size() > 1) {
+        addProcesses(reader.listChildren(process.pid, thread.id.threadId()), Optional.of(process));
+      }
+    }
     boolean mayInheritOrphans = true;
-    boolean settled = complete;
     for (TrackedThread thread : process.getThreads()) {
       if (!thread.childless) {
         List<Integer> children = reader.listChildren(process.pid, thread.id.threadId());
@@ -129,9 +173,6 @@ final class ProcessTree {
         boolean isFinal = thread.isHeld() && children.isEmpty();
         settled &= isFinal;
         thread.childless = isFinal && !mayInheritOrphans;
-      }
-      if (isNew && !complete) {
-        break;
       }
       // The kernel gives orphans to the first thread that is alive.
       mayInheritOrphans &= !thread.isHeld();
@@ -142,22 +183,20 @@ final class ProcessTree {
   /** Returns whether the known threads were all that {@code process} has. */
   private boolean updateThreads(TrackedProcess process) throws IOException {
     int threadCount = reader.countThreads(process.pid);
-    if (threadCount == process.threadsById.size()
+    if (threadCount > 0
+        && threadCount == process.threadsById.size()
         && (threadCount == 1 || process.getThreads().stream().allMatch(TrackedThread::isHeld))) {
       return true;
     }
-    List<Integer> threadIds = ProcessTable.listThreadIds(process.pid);
+    List<Integer> threadIds =
+        threadCount == 1 ? List.of(process.pid) : ProcessTable.listThreadIds(process.pid);
     if (threadIds.isEmpty() && reader.countThreads(process.pid) > 0) {
       throw new IOException("cannot list the threads of PID " + process.pid);
     }
     // A listing ends early if a thread exits during it.
     changed |= threadIds.size() != threadCount;
     changed |= process.threadsById.keySet().retainAll(new HashSet<>(threadIds));
-    for (int threadId : threadIds) {
-      if (!process.threadsById.containsKey(threadId)) {
-        addThread(process, threadId);
-      }
-    }
+    seizeThreads(process, threadIds);
     if (threadIds.isEmpty()) {
       changed = true;
       processesByPid.remove(process.pid);

@@ -150,15 +150,18 @@ final class Stop {
     foreignTracerFound = false;
     Optional<TaskThread> previousThread = uninterruptibleThread;
     boolean stopped = true;
-    for (TrackedProcess process : tree.getProcesses()) {
-      process.stopped = true;
-      for (TrackedThread thread : process.getThreads()) {
+    // The collections can grow during a seize.
+    for (TrackedProcess process : List.copyOf(tree.getProcesses())) {
+      process.stopped = false;
+      boolean processStopped = true;
+      for (TrackedThread thread : List.copyOf(process.getThreads())) {
         if (!thread.isHeld()) {
           process.settled = false;
-          process.stopped &= examineThread(process, thread);
+          processStopped &= examineThread(process, thread);
         }
       }
-      stopped &= process.stopped;
+      process.stopped = processStopped;
+      stopped &= processStopped;
     }
     if (previousThread.filter(thread -> !thread.readStatus(table).hasState('D')).isPresent()) {
       uninterruptibleThread = Optional.empty();
@@ -282,7 +285,7 @@ final class Stop {
       TrackedProcess process, TrackedThread thread, Set<Integer> groupIds) throws IOException {
     ThreadStatus status = thread.id.readStatus(table);
     if (status.hasState('D')
-        && kernelWaits.seesFileServer(process.pid)
+        && kernelWaits.seesFileServer(thread.id)
         && !kernelWaits.isWaitingForVforkChild(thread.id)) {
       return false;
     }
@@ -291,6 +294,44 @@ final class Stop {
     }
     groupIds.add(ProcessTable.readGroupId(process.pid));
     return thread.isTraced() || process.signaled;
+  }
+
+  /**
+   * Like {@link #preventExecution}, but without ptrace, for another thread while the tracer thread
+   * waits in a seize for an exec of the process {@code execPid}.
+   */
+  boolean preventExecutionDuringSeize(int execPid) throws IOException {
+    tree.addUnseizedThreads(table);
+    Set<Integer> groupIds = new HashSet<>();
+    for (TrackedProcess process : tree.getProcesses()) {
+      process.stopped = false;
+      boolean processStopped = true;
+      for (TrackedThread thread : process.getThreads()) {
+        ThreadStatus status = thread.id.readStatus(table);
+        int tracerId = status.getNumber("TracerPid");
+        if (status.hasExited() || (thread.isTraced() && status.hasState('t'))) {
+          continue;
+        }
+        // Reading the wait channel of the exec can block.
+        boolean isVforkParent =
+            status.hasState('D')
+                && process.pid != execPid
+                && kernelWaits.isWaitingForVforkChild(thread.id);
+        if ((status.hasState('D') && !isVforkParent && kernelWaits.seesFileServer(thread.id))
+            || (tracerId != 0 && !isWorkerThread(tracerId) && !isKnownThread(tracerId))) {
+          return false;
+        }
+        if (process.signaled || !fallback.tryFreeze(process)) {
+          if (!fallback.trySendEarlyStop(process, thread)) {
+            return false;
+          }
+          groupIds.add(ProcessTable.readGroupId(process.pid));
+        }
+        processStopped &= isVforkParent || status.hasState('T');
+      }
+      process.stopped = processStopped;
+    }
+    return groupIds.stream().allMatch(fallback::tryStopGroup) && !tree.addUnseizedThreads(table);
   }
 
   /** Seizes the threads that only a signal stops, so that their calls can be judged. */
@@ -328,6 +369,10 @@ final class Stop {
   /** Undoes everything but the tracing. */
   void endStop() throws IOException {
     tracees.restorePriorities();
+    // The reverse of the order of seizure, for the same reasons.
+    for (TrackedProcess process : tree.getProcesses()) {
+      process.getThreads().forEach(thread -> tracees.moveToEnd(thread.id));
+    }
     fallback.thaw();
   }
 }

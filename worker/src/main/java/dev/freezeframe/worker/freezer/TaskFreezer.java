@@ -167,6 +167,24 @@ public final class TaskFreezer implements Closeable {
         false, () -> listener.isPresent() && currentStop.orElseThrow().preventExecution());
   }
 
+  /**
+   * Like {@link #preventExecution}, but on the calling thread. Returns false unless the tracer
+   * thread is waiting in a seize, and so cannot answer.
+   */
+  public boolean preventExecutionDuringSeize() {
+    return tracees.runDuringBlockedSeize(
+        seized -> {
+          try {
+            return listener.isPresent()
+                && reportedCalls.isEmpty()
+                && currentStop.orElseThrow().preventExecutionDuringSeize(seized.pid());
+          } catch (IOException | UncheckedIOException _) {
+            // Usually a process has exited.
+            return false;
+          }
+        });
+  }
+
   /** Judges the call of every thread before a thaw. A failure counts as an interruption. */
   public CompletableFuture<Examination> prepareThaw(ThawPolicy policy) {
     var unexamined = new Examination(/* canThaw= */ true, Set.of());

@@ -16,6 +16,9 @@ final class TrackedProcess {
   /** By thread ID, in the kernel's order. */
   final Map<Integer, TrackedThread> threadsById = new LinkedHashMap<>();
 
+  /** Whether the children of its main thread have been listed, which precedes its seizure. */
+  boolean childrenListed;
+
   /** Whether it had no children while all its threads were held, so that it can get none. */
   boolean settled;
 

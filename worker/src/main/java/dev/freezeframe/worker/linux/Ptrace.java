@@ -51,6 +51,8 @@ public final class Ptrace {
     }
   }
 
+  public static final int CALL_NUMBER = SystemCall.PTRACE.getNumber();
+
   private static final int PTRACE_GETREGS = 12;
   private static final int PTRACE_SETREGS = 13;
   private static final int PTRACE_DETACH = 17;

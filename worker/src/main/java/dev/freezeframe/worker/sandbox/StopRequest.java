@@ -191,9 +191,14 @@ final class StopRequest implements TaskFreezer.Listener {
   /** Acts once the stop has used half of its time until the watchdog's deadline, or later. */
   private void tryExemptFromWatchdog() throws IOException {
     long leadNanos = Math.min(System.nanoTime() - requestNanos, MAX_EXEMPTION_LEAD_TIME.toNanos());
-    if (exemptionPending
-        || !watchdog.isKillDueWithin(tag, leadNanos)
-        || !supervisor.listUntaggedOrphans().isEmpty()) {
+    if (!watchdog.isKillDueWithin(tag, leadNanos) || !supervisor.listUntaggedOrphans().isEmpty()) {
+      return;
+    }
+    if (freezer.preventExecutionDuringSeize()) {
+      watchdog.disarmSandbox(tag);
+      return;
+    }
+    if (exemptionPending) {
       return;
     }
     exemptionPending = true;

@@ -25,6 +25,7 @@ final class CallJudge {
   /** The kernel restarts the call, unless a signal handler runs. */
   static final long ERESTARTNOHAND = -514;
 
+  private static final long EPERM = -1;
   private static final long ERESTARTSYS = -512;
   private static final long ERESTART_RESTARTBLOCK = -516;
 
@@ -90,6 +91,12 @@ final class CallJudge {
       return hasLostDescriptor(thread, registers)
           ? new CallOutcome.Interrupted(describeCall(registers.getCallNumber()))
           : judgeDescriptor(thread, registers).orElse(UNAFFECTED);
+    }
+    if (result == EPERM
+        && registers.usesNativeConvention()
+        && registers.getCallNumber() == Ptrace.CALL_NUMBER) {
+      // The worker's own tracing can have caused the refusal.
+      return new CallOutcome.Restartable();
     }
     if (result < 0 && result != EINTR) {
       return UNAFFECTED;

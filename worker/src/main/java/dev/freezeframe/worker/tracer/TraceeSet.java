@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The seized threads of one sandbox. Runs on its {@link TracerThread}, except where stated. */
@@ -34,7 +35,7 @@ public final class TraceeSet {
   private final SleepExtender sleepExtender;
   private final CompletableFuture<String> interruption = new CompletableFuture<>();
 
-  /** By thread ID, in the order of seizure, which puts parents before their children. */
+  /** By thread ID, in the order in which a thaw resumes them. */
   private final SequencedMap<Integer, Tracee> tracees = new LinkedHashMap<>();
 
   /** The threads that were left to a debugger in a call that the stop has affected. */
@@ -209,6 +210,20 @@ public final class TraceeSet {
     return waits.findBlockedSeize();
   }
 
+  /**
+   * If {@link #findBlockedSeize} finds a thread, returns the result of {@code action} for it, and
+   * otherwise false. The tracer thread does not proceed meanwhile, so {@code action} may use its
+   * state, but can make no ptrace request. Thread-safe.
+   */
+  public boolean runDuringBlockedSeize(Predicate<TaskThread> action) {
+    return waits.runDuringBlockedSeize(action);
+  }
+
+  /** Makes {@link #resumeThreads} reach {@code thread} last. */
+  public void moveToEnd(TaskThread thread) {
+    findTracee(thread.threadId()).ifPresent(tracee -> tracees.putLast(thread.threadId(), tracee));
+  }
+
   /** Detaches a held thread that a pending SIGSTOP keeps from executing. */
   public void leaveToDebugger(Tracee tracee) {
     if (!tracee.findOutcome().equals(CallOutcome.UNAFFECTED)) {
@@ -261,14 +276,14 @@ public final class TraceeSet {
   }
 
   /**
-   * Detaches the held threads, children first, or lets them complete their calls.
+   * Detaches the held threads, or lets them complete their calls.
    *
    * @param thawCount the number of thaws so far
    */
   public void resumeThreads(long thawCount) {
     // A debugger can have taken a thread since the examination.
     checkExpectedRegisters();
-    tracees.sequencedValues().reversed().forEach(tracee -> tracee.resume(thawCount));
+    tracees.values().forEach(tracee -> tracee.resume(thawCount));
     tracees.values().removeIf(Tracee::isReleased);
     context.completions().searchForTracerIfDue();
   }

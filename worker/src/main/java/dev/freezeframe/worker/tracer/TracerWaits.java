@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class TracerWaits {
   private final Ptrace ptrace;
   private final BooleanSupplier hasRequest;
   private final Map<Integer, PriorityBoost> boostByThreadId = new HashMap<>();
+  private final Object seizeLock = new Object();
   private volatile @Nullable Call currentCall;
   private volatile boolean monitored;
   private volatile boolean boosting;
@@ -63,8 +65,17 @@ final class TracerWaits {
   boolean trySeize(TaskThread thread) {
     beginCall(new Seize(thread, System.nanoTime()));
     boolean seized = ptrace.trySeize(thread.threadId());
-    currentCall = null;
+    synchronized (seizeLock) {
+      currentCall = null;
+    }
     return seized;
+  }
+
+  /** See {@link TraceeSet#runDuringBlockedSeize}. */
+  boolean runDuringBlockedSeize(Predicate<TaskThread> action) {
+    synchronized (seizeLock) {
+      return findBlockedSeize().filter(action).isPresent();
+    }
   }
 
   /** Returns nothing if the thread has had no event by {@code deadlineNanos}, or earlier. */

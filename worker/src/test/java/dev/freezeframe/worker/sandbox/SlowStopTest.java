@@ -136,6 +136,37 @@ class SlowStopTest {
   }
 
   @Test
+  void sparesATaskWhoseTracerWaitsForAnExec() throws Exception {
+    // The exec of the child's second thread waits for the parent's lease on the interpreter.
+    TestTask task =
+        fixture.launchTask(
+            """
+            cp /bin/true interpreter; echo '#!./interpreter' >script; chmod +x script
+            python3 -c 'import fcntl, os, signal, threading, time
+            signal.signal(signal.SIGIO, signal.SIG_IGN)
+            interpreter = open("interpreter")
+            fcntl.fcntl(interpreter, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            if os.fork() == 0:
+              threading.Thread(target=os.execv, args=("script", ["script"])).start()
+              signal.pause()
+            while True:
+              time.sleep(0.002)
+              if fcntl.fcntl(interpreter, fcntl.F_GETLEASE) != fcntl.F_WRLCK:
+                open("heartbeat", "ab", 0).write(b".")'; true
+            """);
+    task.waitForHeartbeat();
+
+    stopWithoutLease(task);
+    Thread.sleep(WATCHDOG_GRACE.plusMillis(500));
+
+    assertThat(task.exit()).isNotDone();
+    task.assertNoHeartbeat();
+    fixture.feedWatchdog(Duration.ofHours(1));
+    task.sandbox().thaw();
+    task.waitForHeartbeat();
+  }
+
+  @Test
   void killsAJobWhoseShellWouldObserveItsStop() throws Exception {
     TestTask task =
         fixture.launchTask("exec bash -c 'set -m; sh -c \"" + HEARTBEAT_LOOP + "\"; exit 1'");
@@ -158,6 +189,16 @@ class SlowStopTest {
     assertThat(listener.takeEvent()).isEqualTo("stopped");
     assertThat(listener.blockedCalls).singleElement().asString().endsWith("in close");
     assertThat(task.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+  }
+
+  @Test
+  void blockedCallIsNamedAfterTheMainThreadHasExited() throws Exception {
+    TestTask task = launchTaskThatWaitsForFileServer("flush-in-last-thread");
+    var listener = new RecordingListener();
+
+    task.stopSandbox(listener);
+
+    assertThat(listener.blockedCalls).singleElement().asString().endsWith("in close");
   }
 
   @Test

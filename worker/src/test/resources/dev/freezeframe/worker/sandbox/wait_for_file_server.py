@@ -2,7 +2,7 @@
 
 Once it has a pending signal, the child sleeps uninterruptibly. With the argument "exec", the child
 executes the file instead, and the server never answers its read. With "exec-in-thread", a second
-thread of the child does so.
+thread of the child does so. With "flush-in-last-thread", the child's main thread exits.
 """
 
 import ctypes
@@ -40,7 +40,11 @@ if os.fork() == 0:
         signal.pause()
     if executes_file:
         os.execv("file", ["file"])
-    os.close(os.open("file", os.O_RDONLY))
+    descriptor = os.open("file", os.O_RDONLY)
+    if sys.argv[1] == "flush-in-last-thread":
+        threading.Thread(target=os.close, args=(descriptor,)).start()
+        ctypes.CDLL(None).pthread_exit(0)
+    os.close(descriptor)
     os._exit(0)
 
 while True:
