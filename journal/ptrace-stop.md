@@ -44,6 +44,28 @@ can therefore deadlock, and the seize restarts after every signal. The monitor t
 - `WritebackMonitor` was suspected of the stalls that delayed freezes in the nightly. It syncs only without an intact volatile overlay, and
   those workers had one. It is unchanged.
 
+## What a model tester found
+
+It paused tasks that do nothing but fork, execute, signal, stop or trace each other, about 25 times per second, as root and as an ordinary user. A shared
+counter that every thread increments never changed inside a confirmed stop. `StormTest` keeps a short form.
+
+| Fault | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| A stop was never confirmed | The mount table of a process is unreadable once its main thread has exited | Read the thread's | 5 hangs in 1,000 stops | 0 in 800 |
+| `epoll_wait` failed with `EINTR` | The kernel queued an ignored SIGCHLD for the traced main thread, and woke a thread that was not yet seized | Seize main threads last, and detach them first | 13 in 757 stops | 0 in 555 |
+| A child could not attach to its parent, as a leak checker does | The parent was traced while the child ran | Seize children first, and detach them last. Restart a refused `ptrace`. Rerun if a filter has counted a request. | 31 in 478 stops | 5 in 383, without a filter |
+| A lapsed lease killed a task whose seize waited for an `execve` | Only the tracer thread could exempt it | The supervisor takes over the state of the stop meanwhile | Killed | Spared |
+
+The order of seizure only narrows these windows, and now exposes a parent that attaches to its child, which is rarer. SIGSTOP had none, because the
+worker traced only stopped tasks. What remains is the known issue `running-thread-notices-traced-thread`. Freezing the cgroup first would close it, but only
+with a cgroup, and at twice the latency. Interrupting a blocked seize is impossible without machine code, because the kernel restarts it after every handler.
+
+Reading the code showed one way to a false confirmation, which no run hit: a thread that exits during a scan passes its children to a thread that the scan has
+already read. Threads that are not held are now read first.
+
+The regression case in which gdb attaches to a task in a frozen cgroup waited until the process had no tracer, which never happens now.
+`DebugTest#thawContinuesProcessWhoseDebuggerWasKilled` replaces it for both fallbacks, and also requires that gdb prints a frame and that the task executes nothing meanwhile.
+
 ## Figures
 
 One worker as root on eight cores of a machine with a load average of 45 to 125, median of five pauses, one run. The earlier figures are from

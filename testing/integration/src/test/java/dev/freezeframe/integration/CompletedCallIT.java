@@ -127,6 +127,47 @@ class CompletedCallIT {
   }
 
   @Test
+  @KnownIssue("running-thread-notices-traced-thread")
+  void ignoredSignalInterruptsNoWaitWhileAnotherThreadWaitsForItsVforkChild() {
+    String source =
+        """
+        #include <fcntl.h>
+        #include <pthread.h>
+        #include <stdio.h>
+        #include <sys/epoll.h>
+        #include <unistd.h>
+
+        static void *wait_for_input(void *unused) {
+          int descriptor = epoll_create1(0);
+          struct epoll_event event = {EPOLLIN};
+          epoll_ctl(descriptor, EPOLL_CTL_ADD, 0, &event);
+          printf("%d", epoll_wait(descriptor, &event, 1, -1));
+          return unused;
+        }
+
+        int main(void) {
+          pthread_t thread;
+          pthread_create(&thread, NULL, wait_for_input, NULL);
+          if (vfork() == 0) _exit(open("gate", O_RDONLY) < 0);
+          return pthread_join(thread, NULL);
+        }
+        """;
+    String script =
+        """
+        mkfifo input gate; ./program <input >result & exec 3>input
+        wait_for_epoll() { until grep -q 'ep_poll\\|epoll' /proc/$!/task/*/wchan; do sleep 0.01; done; }
+        until [ -n "$(cat /proc/$!/task/$!/children)" ]; do sleep 0.01; done
+        wait_for_epoll; echo >>$PROBE/blocked; wait_for_gate resumed; wait_for_epoll
+        kill -WINCH $!; while ! grep -q 'ShdPnd:.0*$' /proc/$!/status; do sleep 0.01; done
+        echo >&3; : >gate; wait
+        """;
+
+    TestRun run = runProgramWithPause(source, script);
+
+    assertThat(run.readArtifact("result")).isEqualTo("1");
+  }
+
+  @Test
   void blockedReadKeepsThePipeThatAnotherThreadHasReplaced() {
     assertReadKeepsItsPipe(/* hasChannel= */ false, /* pauseCount= */ 1);
   }

@@ -31,6 +31,7 @@ public final class TraceeSet {
   private final Ptrace ptrace = new Ptrace();
   private final ProcessTable table = new ProcessTable();
   private final TracerWaits waits;
+  private final AttachmentCounter attachments;
   private final Tracee.Context context;
   private final SleepExtender sleepExtender;
   private final CompletableFuture<String> interruption = new CompletableFuture<>();
@@ -40,6 +41,9 @@ public final class TraceeSet {
 
   /** The threads that were left to a debugger in a call that the stop has affected. */
   private final Map<TaskThread, Registers> expectedRegisters = new HashMap<>();
+
+  /** The task's number of requests to attach when its current tracing began. */
+  private volatile OptionalLong initialRequestCount = OptionalLong.empty();
 
   /**
    * @param pidSource lists the sandbox's processes, on any thread
@@ -51,6 +55,7 @@ public final class TraceeSet {
       AttachmentCounter attachments,
       StopHooks hooks,
       BooleanSupplier hasRequest) {
+    this.attachments = attachments;
     waits = new TracerWaits(ptrace, hasRequest);
     sleepExtender = new SleepExtender(traits);
     context =
@@ -88,7 +93,11 @@ public final class TraceeSet {
     if (existing.isPresent()) {
       return existing;
     }
+    OptionalLong requestCount = attachments.findRequestCount();
     boolean seized = waits.trySeize(thread);
+    if (seized && initialRequestCount.isEmpty()) {
+      initialRequestCount = requestCount;
+    }
     Optional<Tracee> tracee = interruptThread(thread);
     if (seized && tracee.isEmpty()) {
       adoptMainThread(thread.pid());
@@ -286,6 +295,18 @@ public final class TraceeSet {
     tracees.values().forEach(tracee -> tracee.resume(thawCount));
     tracees.values().removeIf(Tracee::isReleased);
     context.completions().searchForTracerIfDue();
+    checkAttachments();
+    if (tracees.isEmpty()) {
+      initialRequestCount = OptionalLong.empty();
+    }
+  }
+
+  /** A debugger that is not yet stopped, or is already thawed, cannot attach to a tracee. */
+  private void checkAttachments() {
+    OptionalLong initialCount = initialRequestCount;
+    if (initialCount.isPresent() && !initialCount.equals(attachments.findRequestCount())) {
+      reportInterruption("a debugger of the task tried to attach while the worker traced the task");
+    }
   }
 
   /** Records that a stop can have changed the task's result. Thread-safe. */
@@ -304,6 +325,7 @@ public final class TraceeSet {
   /** Judges the completions that the end of the task has left open. Thread-safe. */
   public void reportRemainingCompletions() {
     context.completions().reportRemainingCompletions();
+    checkAttachments();
   }
 
   private void reportInterruptedCall(TaskThread thread, String callName) {

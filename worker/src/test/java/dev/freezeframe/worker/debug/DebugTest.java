@@ -201,6 +201,24 @@ class DebugTest {
   }
 
   @Test
+  void thawContinuesProcessWhoseDebuggerWasKilled() throws Exception {
+    assumeDebuggerCanAttach();
+    TestTask task = fixture.launchTask("echo $$ >pid; " + BUSY_LOOP);
+    task.waitForHeartbeat();
+    task.stopSandbox();
+    long heartbeatCount = task.getHeartbeatCount();
+    String script =
+        "gdb -nx -batch -p $(cat pid) -ex 'bt 1' -ex 'shell kill -KILL $PPID' 2>&1; echo status $?";
+
+    SessionResult result = runSession(task, createRequest("sh", "-c", script));
+
+    assertThat(result.output()).contains("#0").endsWith("status 137\n");
+    assertThat(task.getHeartbeatCount()).isEqualTo(heartbeatCount);
+    task.sandbox().thaw();
+    task.waitForHeartbeat();
+  }
+
+  @Test
   void workerHoldsAProcessAgainOnceItsDebuggerHasDetached() throws Exception {
     assumeDebuggerCanAttach();
     assumeTrue(kind.namespaces, "only there does the filter exist for every user");

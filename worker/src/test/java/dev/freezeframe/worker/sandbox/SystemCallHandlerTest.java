@@ -92,6 +92,33 @@ class SystemCallHandlerTest {
     }
   }
 
+  @Test
+  void attachmentToAThreadThatIsStillTracedAfterTheThawDisturbs() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      // The spawning thread cannot trap before its child has opened the FIFO.
+      String command =
+          """
+          mkfifo fifo
+          python3 -c 'import os
+          os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, "fifo", 0, 0)])' &
+          until [ -n "$(cat /proc/$!/task/$!/children)" ]; do sleep 0.01; done
+          : >spawning; until [ -e thawed ]; do sleep 0.01; done
+          python3 -c "import ctypes; print(ctypes.CDLL(None).ptrace(0x4206, $!, None, None))"
+          : >fifo; wait
+          """;
+      TestTask task = launchTask(fixture, command, new AccessRecorder());
+      waitUntil(() -> Files.exists(task.directory().resolve("spawning")));
+
+      task.stopSandbox();
+      Files.createFile(task.directory().resolve("thawed"));
+      task.sandbox().thaw();
+
+      task.waitForExit();
+      assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+          .contains("tried to attach");
+    }
+  }
+
   /** Otherwise the kernel can fail a call although it has accepted the handler's answer. */
   @Test
   void signalFailsNoCallThatTheHandlerHasReceived() throws Exception {

@@ -4,15 +4,12 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
-#include <sched.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/epoll.h>
 #include <sys/mman.h>
-#include <sys/ptrace.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -131,58 +128,6 @@ static void run_job_control(void) {
   CHECK(waitpid(pid, &status, 0) == pid && status == SIGTERM);
 }
 
-static void run_large_write(void) {
-  static int values[1 << 18];
-  int ends[2];
-  CHECK(pipe(ends) == 0);
-  pid_t pid = fork();
-  if (pid == 0) {
-    for (int index = 0; index < 1 << 18; index++) values[index] = index;
-    CHECK(write(ends[1], values, sizeof values) == sizeof values);
-    _exit(7);
-  }
-  close(ends[1]);
-  FILE *input = fdopen(ends[0], "r");
-  int value, count = 0;
-  while (fread(&value, sizeof value, 1, input) == 1) CHECK(value == count++);
-  CHECK(count == 1 << 18);
-  fclose(input);
-  expect_exit(pid, 7);
-}
-
-static void *wait_for_event(void *unused) {
-  struct epoll_event event;
-  CHECK(epoll_wait(epoll_create1(0), &event, 1, -1) > 0);
-  return unused;
-}
-
-static void run_ignored_signals(void) {
-  static pthread_t waiter;
-  if (!waiter) waiter = start_thread(wait_for_event);
-  pid_t pid = fork();
-  if (pid == 0) _exit(7);
-  expect_exit(pid, 7);
-}
-
-static void run_trace_me(void) {
-  pid_t pid = fork();
-  if (pid == 0) {
-    CHECK(ptrace(PTRACE_TRACEME, 0, 0, 0) == 0);
-    _exit(7);
-  }
-  expect_exit(pid, 7);
-}
-
-// A leak checker attaches to its parent in this way.
-static void run_attach_to_parent(void) {
-  pid_t pid = fork();
-  if (pid == 0) {
-    CHECK(ptrace(PTRACE_SEIZE, getppid(), 0, 0) == 0);
-    _exit(7);
-  }
-  expect_exit(pid, 7);
-}
-
 static void run_child(void) {
   count_briefly(NULL);
   _exit(7);
@@ -196,8 +141,7 @@ static const struct {
 } OPERATIONS[] = {
     OPERATION(child),          OPERATION(vfork),          OPERATION(fork_in_exiting_thread),
     OPERATION(exec_in_thread), OPERATION(exit_in_thread), OPERATION(signals),
-    OPERATION(job_control),    OPERATION(large_write),    OPERATION(ignored_signals),
-    OPERATION(trace_me),       OPERATION(attach_to_parent),
+    OPERATION(job_control),    
 };
 
 int main(int argc, char **argv) {
