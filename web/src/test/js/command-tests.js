@@ -138,10 +138,16 @@ export function registerCommandTests() {
   });
 
   test("disturbed attempts and a deferred pause are explained", async () => {
-    const script = `import os, signal
-signal.signal(signal.SIGCONT, lambda *_: os._exit(0))
+    // Any stop shortens this recvmsg, which the worker cannot complete.
+    const script = `import os, socket, threading
+sender, receiver = socket.socketpair()
+sender.send(b"x")
+thread = threading.Thread(target=receiver.recvmsg, args=[2, 0, socket.MSG_WAITALL])
+thread.start()
+while "unix_stream" not in open(f"/proc/self/task/{thread.native_id}/wchan").read():
+    pass
 print("ready", os.environ["FREEZEFRAME_ATTEMPT"], flush=True)
-signal.pause()`;
+thread.join()`;
     const run = await cluster.submitWorkflow(
       { watcher: { run: "python3 watch.py", inputs: ["watch.py"] } },
       { "watch.py": script },
@@ -154,7 +160,7 @@ signal.pause()`;
       await callApi(`runs/${run}/resume`, {});
     }
     await getSection(page, "Disturbed attempts")
-      .getByRole("row", { name: /watcher 3 .*SIGCONT/ })
+      .getByRole("row", { name: /watcher 3 .*recvmsg/ })
       .waitFor();
     await getSection(page, "Log").getByText("ready 4").waitFor();
 
