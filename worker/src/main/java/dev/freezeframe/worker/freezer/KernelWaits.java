@@ -51,10 +51,7 @@ final class KernelWaits {
     }
     return Optional.of(
         new BlockedCall(
-            thread.pid(),
-            thread.readStatus(table).getField("Name"),
-            name,
-            seesFileServer(thread)));
+            thread.pid(), thread.readStatus(table).getField("Name"), name, seesFileServer(thread)));
   }
 
   /** Returns whether {@code number} is fork, clone or vfork on i386 and on 32-bit Arm. */
@@ -63,8 +60,8 @@ final class KernelWaits {
   }
 
   /**
-   * Returns whether {@code thread}, if it sleeps uninterruptibly, may be waiting for a file
-   * server. Its request could then take effect when a partition heals, however much later that is.
+   * Returns whether {@code thread}, if it sleeps uninterruptibly, may be waiting for a file server.
+   * Its request could then take effect when a partition heals, however much later that is.
    */
   boolean seesFileServer(TaskThread thread) {
     // The file of the process is unreadable once its main thread has exited.

@@ -36,7 +36,8 @@ class StormTest {
       for (int index = 0; index < STOP_COUNT; index++) {
         byte[] runningCount = Files.readAllBytes(counter);
         LauncherFixture.waitUntil(
-            () -> !Arrays.equals(Files.readAllBytes(counter), runningCount) || task.exit().isDone());
+            () ->
+                !Arrays.equals(Files.readAllBytes(counter), runningCount) || task.exit().isDone());
         assertThat(task.exit()).as(task.readLog()).isNotDone();
         task.stopSandbox();
         byte[] stoppedCount = Files.readAllBytes(counter);

@@ -34,6 +34,7 @@ static void *count_briefly(void *result) {
 
 static void *count_forever(void *unused) {
   for (;;) count_briefly(unused);
+  return unused;
 }
 
 static pthread_t start_thread(void *(*function)(void *)) {
@@ -48,6 +49,7 @@ static void expect_exit(pid_t pid, int code) {
 }
 
 static void *execute_child(void *unused) {
+  (void)unused;
   execl(program, program, "child", NULL);
   abort();
 }
@@ -81,7 +83,10 @@ static void run_exec_in_thread(void) {
   expect_exit(pid, 7);
 }
 
-static void *exit_process(void *unused) { _exit(7); }
+static void *exit_process(void *unused) {
+  (void)unused;
+  _exit(7);
+}
 
 static void run_exit_in_thread(void) {
   pid_t pid = fork();
@@ -95,7 +100,7 @@ static void run_exit_in_thread(void) {
 
 static volatile sig_atomic_t signal_count;
 
-static void count_signal(int number) { signal_count++; }
+static void count_signal(int number) { signal_count += number == SIGRTMIN; }
 
 static void run_signals(void) {
   signal(SIGRTMIN, count_signal);
@@ -141,10 +146,11 @@ static const struct {
 } OPERATIONS[] = {
     OPERATION(child),          OPERATION(vfork),          OPERATION(fork_in_exiting_thread),
     OPERATION(exec_in_thread), OPERATION(exit_in_thread), OPERATION(signals),
-    OPERATION(job_control),    
+    OPERATION(job_control),
 };
 
 int main(int argc, char **argv) {
+  CHECK(argc == 2);
   program = argv[0];
   counter = mmap(NULL, sizeof *counter, PROT_WRITE, MAP_SHARED, open("counter", O_RDWR), 0);
   for (size_t index = 0; index < sizeof OPERATIONS / sizeof *OPERATIONS; index++) {
