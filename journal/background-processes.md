@@ -71,4 +71,5 @@ That rule also failed a server that waits in `accept` without a timeout, where t
 timer or a connection to the outside, and no thread has run while they were inspected, only a new client can wake them. They are now killed at once.
 
 The kernel does not show an `alarm`, so a handler of SIGALRM counts as a timer. An alarm without a handler kills the server, and what its parent would write after that
-is lost. Reading the timer needs a system call injected with ptrace, which was not built. A server that polls, as Python's `serve_forever` does, still needs the `trap`.
+is lost. Reading the timer needs a system call injected with ptrace, which was not built. On a real cluster, servers on Java's `ServerSocket` and on Python's `asyncio` were killed at once.
+Python's `http.server` and Node's `http` have periodic timeouts, so they still need the `trap`.

@@ -29,6 +29,14 @@ A hidden toolchain can be silent: a compiler takes the system's header if `-I/tm
 on `PATH` are shared, and an observed task fails if it has looked for a file that the host has. An unobserved task that falls back silently
 is not detected. Sharing every existing path that a command mentions was rejected, because a leftover of a local build would make two tasks share it again.
 
+## What a review found
+
+| Fault | Fix |
+| --- | --- |
+| A shared symbolic link was mounted as its target. A link to a project's parent therefore showed the host's checkout instead of the overlay. | A link is recreated as a link. |
+| A link on `PATH` that led into `/tmp` hid its toolchain, and the shell silently took the system's compiler. | `PATH` is resolved in the same way as a host path. |
+| Replacing one checkout had both machines of a cluster avoided as broken. | `Termination.host_changed`. The retries stay bounded, since a task can cause the change itself. |
+
 ## Earlier results
 
 **Wrong guesses:** a salt in the cache key does nothing, because the keys of old runs are computed anew from their plans. A salt in the hash of the worker's
@@ -52,8 +60,19 @@ average was 54 to 119 on 32 cores, so only figures in one row are comparable. Tw
 | nobody | 5.57 | | 5.82 | 5.66 |
 | nobody | 3.97 | | 4.13 | |
 
-So a start takes about 0.3 ms or 5% longer, which misses the aim of no cost. Half of it is the watch on `/tmp` and `/dev/shm`, which all sandboxes could share.
-A cluster does not resolve that difference. These are trivial tasks per second on eight cores, without start-up caches, with a tmpfs each, at a load average of 44 to 98:
+So a start takes about 0.3 ms or 5% longer, which misses the aim of no cost. Half of it was the watch on `/tmp` and `/dev/shm`, whose lookup all sandboxes now share.
+These are the 10th percentile and the median at a load average of 90 to 184, again comparable only within a row:
+
+| User | Launches | Before | A lookup for each sandbox | A shared lookup |
+| --- | --- | --- | --- | --- |
+| root | 2,500 | 4.55, 7.01 | 4.84, 7.28 | 4.66, 7.18 |
+| root | 1,000 | 4.73, 6.66 | 4.93, 6.78 | 4.88, 6.80 |
+| root | 1,000 | 5.40, 9.79 | 5.94, 10.31 | 5.68, 10.55 |
+| nobody | 1,000 | 7.29, 12.27 | 7.26, 12.45 | 7.45, 12.40 |
+| nobody | 1,000 | 5.08, 7.56 | 5.35, 8.16 | 5.34, 7.93 |
+
+The longest run leaves 0.16 ms or 2%, and the others 1 to 8%, so the aim is still missed. Of that, 0.1 ms passes before the process is created, spread over the planning of the mounts
+and the registration of the watch. A cluster does not resolve such a difference. These are trivial tasks per second on eight cores, without start-up caches, with a tmpfs each, at a load average of 44 to 98:
 
 | User | Before | After |
 | --- | --- | --- |

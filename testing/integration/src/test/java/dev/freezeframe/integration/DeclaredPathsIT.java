@@ -95,6 +95,16 @@ class DeclaredPathsIT {
   }
 
   @Test
+  @KnownIssue("unhandled-alarm-of-server-is-missed")
+  void aTaskDoesNotSucceedBeforeAnAlarmHasEndedItsServer() {
+    expectCompleteOutputOrFailure(
+        """
+        (python3 -c 'import signal, socket
+        signal.alarm(20); socket.create_server(("127.0.0.1", 0)).accept()'; echo last >>rows)\
+        """);
+  }
+
+  @Test
   void aSenderDoesNotSucceedBeforeItsSleepingJobHasSent() {
     TestWorkflow workflow = cluster.createWorkflow();
     workflow
