@@ -1,4 +1,4 @@
-# A changed patch is applied over its earlier version (open)
+# A changed patch is applied over its earlier version
 
 - **Found by** the model that fixed [vendored-patch-repeated-after-undeclared-change](vendored-patch-repeated-after-undeclared-change.md), as what that fix leaves.
 - **How it shows:** An undeclared script that inserted `first-` now inserts `second-`. The source gets both, and the build succeeds. `ninja` does the same if the script is declared.
@@ -7,4 +7,5 @@
 - **Failed attempts:** The reversions of that bug.
 - **Rejected, not built:** Refusing every insertion would fail those generators after each change of their input. Only another execution on the new result tells whether a command is idempotent,
   and that repeats its effects outside the build.
-- **Test:** `NinjaSourceEditsIT#changedPatchIsNotAppliedOverItsEarlierVersion`, expected to fail.
+- **Test:** `NinjaSourceEditsIT#changedPatchIsNotAppliedOverItsEarlierVersion`.
+- **Closed** by [local edges](../ninja-local-edges.md).

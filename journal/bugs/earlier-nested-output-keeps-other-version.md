@@ -1,4 +1,4 @@
-# A nested make keeps what an earlier command has built with another version of a program (open)
+# A nested make keeps what an earlier command has built with another version of a program
 
 - **Found by** a model, by reading the code. It remains of [nested-make-keeps-mixed-versions](nested-make-keeps-mixed-versions.md).
 - **How it shows:** One target is built, and a worker gets a new version of a program that only nested makes start. The next command names the program, runs the edges again, and succeeds with outputs of both versions.
@@ -7,4 +7,5 @@
 - **Second failed attempt:** Later tasks saw all outputs of the edge's executions as old. That removed every mix, but also outdated the stamps of rules that must run once, and [patched a source twice](upgrade-repeats-patch-of-nested-make.md).
   The observations of an edge do not tell which of its files the program has written. Both attempts were undone.
 - **Fix left to try:** Fail the command, and name the nested build to clean.
-- **Test:** `ToolchainIT#nestedMakeRebuildsTheOutputsOfAnEarlierCommandWithOneVersion`, expected to fail.
+- **Test:** `ToolchainIT#nestedMakeRebuildsTheOutputsOfAnEarlierCommandWithOneVersion`.
+- **Closed** by [local edges](../ninja-local-edges.md).

@@ -1,4 +1,4 @@
-# Plain `ninja` keeps a nested output of an override (open)
+# Plain `ninja` keeps a nested output of an override
 
 - **Found by** a model tester. It remains of [plain-ninja-keeps-stale-nested-output](plain-ninja-keeps-stale-nested-output.md).
 - **How it shows:** After `restart --source`, `ninja` runs the edge again, whose `make` keeps the program of the replaced source. `freezeframe ninja` rebuilds it.
@@ -9,4 +9,5 @@
 - **Why no rule within the promises exists:** The output must be written (NIN-3), and `make` rebuilds it only if it is older than the source. It must also be newer than whatever was made from its previous version,
   including copies outside the build, and those are newer than the source. No time of the output satisfies both, so the source's time would have to change, which "no override changes local sources" (NIN-16) forbids.
   Dating back only the files whose writer compares times is not possible, because `make` and `cmake -E copy_if_different` can both decide by one `stat`.
-- **Test:** `NinjaNestedBuildsIT#localBuildUndoesAReplacedSource`, expected to fail.
+- **Test:** `NinjaNestedBuildsIT#localBuildUndoesAReplacedSource`.
+- **Closed** by [local edges](../ninja-local-edges.md).

@@ -28,7 +28,7 @@ public record Difference(Observation recorded, Observation actual) {
     return switch (recorded.getKind()) {
       case LISTING -> "has other entries";
       case TIMESTAMP -> "has another modification time";
-      case ENTRY, TREE, UNRECOGNIZED -> "has changed";
+      case ENTRY, TREE, WRITE, UNRECOGNIZED -> "has changed";
     };
   }
 }

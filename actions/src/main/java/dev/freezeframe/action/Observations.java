@@ -25,7 +25,7 @@ public final class Observations {
     Set<String> unobservedPaths = new LinkedHashSet<>(view.listRequiredPaths());
     for (Observation observation : recorded) {
       unobservedPaths.remove(observation.getPath());
-      if (view.covers(observation.getPath())) {
+      if (observation.getKind() != Observation.Kind.WRITE && view.covers(observation.getPath())) {
         Observation actual = observePath(view, observation.getPath(), observation.getKind());
         if (actual.getType() == Observation.Type.UNKNOWN || !actual.equals(observation)) {
           return Optional.of(new Difference(observation, actual));
@@ -89,7 +89,7 @@ public final class Observations {
           : entry.getFile().getSha256();
     }
     return switch (kind) {
-      case ENTRY, TIMESTAMP -> ByteString.EMPTY;
+      case ENTRY, TIMESTAMP, WRITE -> ByteString.EMPTY;
       case LISTING -> hashListing(view.listEntries(entry.getPath()));
       case TREE -> getTreeHash(entry);
       case UNRECOGNIZED -> throw new UnknownAnswerException("the observation has an unknown kind");

@@ -198,7 +198,7 @@ public final class NinjaCommand extends CliCommand {
               new BuildLoader(buildDirectory, manifestName, output::printProgress)) {
         Optional<NinjaBuild> loaded = loader.loadForNewRun(createBuildOptions());
         if (loaded.isEmpty()) {
-          return reportUpToDate(output);
+          return reportUpToDate(loader, output);
         }
         NinjaBuild build = loaded.get();
         Optional<RunStatus> interrupted =
@@ -218,9 +218,11 @@ public final class NinjaCommand extends CliCommand {
                         .filter(_ -> !dryRun)
                         .map(_ -> access.getConfigured().getClient()));
         if (run.isEmpty()) {
-          return reportUpToDate(output);
+          loader.buildDeferredEdges(Optional.empty());
+          return reportUpToDate(loader, output);
         }
         if (dryRun) {
+          loader.buildDeferredEdges(Optional.empty());
           return reportDryRun(run.get(), output);
         }
         if (detach) {
@@ -250,9 +252,13 @@ public final class NinjaCommand extends CliCommand {
         }
         boolean isIncomplete =
             hasNewEdges
+                || outcome.isDiscarded()
                 || build.hasUnconfirmedRun()
                 || (isMixed && status.state() == RunState.SUCCEEDED);
         if (status.state() == RunState.CANCELLED || !isIncomplete) {
+          if (status.state() == RunState.SUCCEEDED) {
+            loader.buildDeferredEdges(Optional.of(status));
+          }
           return reportStatus(status, output);
         }
         if (!status.overrides().isEmpty()) {
@@ -268,12 +274,12 @@ public final class NinjaCommand extends CliCommand {
         pinnedNames.addAll(outcome.mixedNames());
         if (runCount >= MAX_RUN_COUNT) {
           throw new IOException(
-              "the build is incomplete, because dyndep files still name further edges after %d runs"
+              "the build is incomplete, because it still finds further edges after %d runs"
                   .formatted(MAX_RUN_COUNT));
         }
         if (hasNewEdges) {
           output.printProgress("A dyndep file names further edges, so the build continues");
-        } else if (!isMixed) {
+        } else if (!isMixed && !outcome.isDiscarded()) {
           output.printProgress(
               "Run %s may have read outdated host files, so the build continues"
                   .formatted(status.run()));
@@ -287,10 +293,10 @@ public final class NinjaCommand extends CliCommand {
     }
   }
 
-  private static ExitCode reportUpToDate(Output output) {
+  private static ExitCode reportUpToDate(BuildLoader loader, Output output) {
     output.printResult(
         new TreeMap<>(Map.of("state", "succeeded", "up_to_date", true, "task_counts", Map.of())),
-        () -> List.of("No work to do."));
+        () -> List.of(loader.hasLocalEdges() ? "No work for the cluster." : "No work to do."));
     return ExitCode.SUCCESS;
   }
 

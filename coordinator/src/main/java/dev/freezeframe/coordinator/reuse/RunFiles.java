@@ -5,7 +5,6 @@ import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.ObservationReader;
 import dev.freezeframe.action.ObservationTables;
 import dev.freezeframe.action.Observations;
-import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.action.TreeView;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptResult;
@@ -25,9 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -182,28 +179,6 @@ public final class RunFiles {
 
   private static long findHardLinkId(FileView view, String path) throws IOException {
     return view.findEntry(path).map(FileEntry::getHardLinkId).orElse(0L);
-  }
-
-  /** Returns a path that the previous result of {@code task} wrote and an ancestor has replaced. */
-  Optional<String> findReplacedSource(int task) throws IOException {
-    NavigableSet<String> paths =
-        new TreeSet<>(run.graph().getTask(task).getPreviousResult().getSourceTreeOutputsList());
-    if (paths.isEmpty()) {
-      return Optional.empty();
-    }
-    Path buildDirectory = Path.of(workspace.getBuildDirectory());
-    for (int ancestor : ancestors.findAncestors(task).stream().toArray()) {
-      for (SavedEntry change : listChanges(run, ancestor).toList()) {
-        String path = buildDirectory.resolve(change.path()).normalize().toString();
-        List<String> replaced =
-            SourceReplacements.listReplacedPaths(
-                paths, change.entry().toBuilder().setPath(path).build(), submitted);
-        if (!replaced.isEmpty()) {
-          return Optional.of(replaced.getFirst());
-        }
-      }
-    }
-    return Optional.empty();
   }
 
   List<Observation> loadObservations(AttemptResult result) throws IOException {

@@ -1,12 +1,12 @@
 package dev.freezeframe.coordinator.reuse;
 
-import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.PreviousResult;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
@@ -86,12 +86,9 @@ public final class VerdictFinder {
   private Explanation.Builder compareResult(
       int task, AttemptResult result, Explanation.Decision decisionIfValid) {
     try {
-      Optional<String> replaced =
-          result.getSkipped() ? files.findReplacedSource(task) : Optional.empty();
-      if (replaced.isPresent()) {
-        return Explanation.newBuilder()
-            .setReason(SourceReplacements.describeReplacement(replaced.get()))
-            .setPath(replaced.get());
+      PreviousResult previous = files.getRun().graph().getTask(task).getPreviousResult();
+      if (result.getSkipped() && previous.getSourceTreeOutputsCount() > 0) {
+        return Explanation.newBuilder().setReason("its record lacks some of its outputs");
       }
       Optional<String> incompatible =
           files.getRun().graph().getTask(task).getEdge().getIsSequential()

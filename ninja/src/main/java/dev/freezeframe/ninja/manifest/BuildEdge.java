@@ -30,6 +30,14 @@ public record BuildEdge(
     return !isPhony() && !statement.expandVariable("restat").isEmpty();
   }
 
+  public boolean isGenerator() {
+    return !statement.expandVariable("generator").isEmpty();
+  }
+
+  public boolean hasDepfile() {
+    return !statement.expandPathVariable("depfile").isEmpty();
+  }
+
   /** Returns this edge with more order-only inputs, such as those that its depfile has listed. */
   BuildEdge withDiscoveredInputs(List<String> discoveredInputs) {
     List<String> allInputs = EdgePaths.concatenatePaths(orderOnlyInputs, discoveredInputs);

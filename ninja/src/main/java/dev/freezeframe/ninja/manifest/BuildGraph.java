@@ -107,6 +107,17 @@ public final class BuildGraph {
     return findProducer(path).filter(producer -> !producer.isPhony()).isPresent();
   }
 
+  /** Returns the unified {@code path} as its build statement first writes it, as Ninja requires. */
+  public String spellPath(String path) {
+    BuildEdge producer = producers.get(path);
+    return producer == null
+        ? path
+        : producer.statement().getPaths().listOutputs().stream()
+            .filter(output -> unifyPath(output).equals(path))
+            .findFirst()
+            .orElseThrow();
+  }
+
   public String unifyPath(String path) {
     String unified = unifiedPaths.get(path);
     if (unified == null) {

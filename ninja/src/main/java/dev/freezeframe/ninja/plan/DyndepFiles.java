@@ -52,17 +52,6 @@ public final class DyndepFiles {
         edge.dyndep());
   }
 
-  public boolean isImplicitOutput(String path) {
-    return edgesByImplicitOutput.containsKey(path);
-  }
-
-  boolean hasImplicitOutputAmong(BuildEdge edge, List<String> absolutePaths) {
-    return hasStatement(edge)
-        && absolutePaths.stream()
-            .map(graph::unifyPath)
-            .anyMatch(getStatement(edge).implicitOutputs()::contains);
-  }
-
   /** Returns the names of the edges that produce the implicit inputs of {@code edge}. */
   List<String> listProducers(BuildEdge edge) {
     return getStatement(edge).implicitInputs().stream()

@@ -28,7 +28,7 @@ public record EdgeRecipe(String command, String responseFile, String responseFil
   }
 
   /** Returns whether the command writes a precompiled header or module, which embeds times. */
-  boolean embedsTimestamps(BuildEdge edge) {
+  public boolean embedsTimestamps(BuildEdge edge) {
     return edge.outputs().stream()
             .anyMatch(output -> PRECOMPILED_SUFFIXES.stream().anyMatch(output::endsWith))
         || PRECOMPILING_OPTIONS.stream().anyMatch(command::contains);

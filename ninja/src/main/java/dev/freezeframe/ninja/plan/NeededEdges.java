@@ -13,7 +13,6 @@ import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.Substitute;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,8 +41,7 @@ public final class NeededEdges {
   private final HistoryCheck check;
   private final Predicate<String> isHostPath;
   private final RecipeHashes recipes;
-  private final TouchedInputs touchedInputs;
-  private final Map<String, String> executionReasonsByEdge;
+  private final Predicate<BuildEdge> isLocal;
   private final boolean rebuild;
   private final DyndepFiles dyndepFiles;
   private final AncestryHashes ancestries;
@@ -64,8 +62,7 @@ public final class NeededEdges {
       HistoryCheck check,
       Predicate<String> isHostPath,
       RecipeHashes recipes,
-      TouchedInputs touchedInputs,
-      Map<String, String> executionReasonsByEdge,
+      Predicate<BuildEdge> isLocal,
       boolean rebuild,
       List<String> targets) {
     this.graph = graph;
@@ -73,8 +70,7 @@ public final class NeededEdges {
     this.check = check;
     this.isHostPath = isHostPath;
     this.recipes = recipes;
-    this.touchedInputs = touchedInputs;
-    this.executionReasonsByEdge = executionReasonsByEdge;
+    this.isLocal = isLocal;
     this.rebuild = rebuild;
     this.dyndepFiles = new DyndepFiles(graph);
     this.ancestries = new AncestryHashes(graph, history::findRecord);
@@ -99,9 +95,9 @@ public final class NeededEdges {
     return requireNonNull(verdictsByEdge.get(edge.index()));
   }
 
-  /** The edge that regenerates the manifest has already run on this machine. */
+  /** The manifest's generator and the edges that are left to {@code ninja} run on this machine. */
   public boolean hasCommand(BuildEdge edge) {
-    return !edge.isPhony() && !graph.isManifestProducer(edge);
+    return !edge.isPhony() && !graph.isManifestProducer(edge) && !isLocal.test(edge);
   }
 
   /** Returns the paths whose existence has been tested for the verdicts, with the answers. */
@@ -246,23 +242,8 @@ public final class NeededEdges {
     if (!record.get().hasObservations() || !record.get().getExecutionReason().isEmpty()) {
       return new Verdict.Dirty(record.get().getExecutionReason());
     }
-    String executionReason = executionReasonsByEdge.get(edge.getName());
-    if (executionReason != null) {
-      return new Verdict.Dirty(executionReason);
-    }
     if (!record.get().getRecipeHash().equals(recipes.getHash(edge))) {
       return new Verdict.Dirty("its command, declared files, environment or labels have changed");
-    }
-    if (dyndepFiles.hasImplicitOutputAmong(edge, record.get().getSourceTreeOutputsList())) {
-      return new Verdict.Dirty("its record lacks an output that its dyndep file declares");
-    }
-    try {
-      Optional<String> overwritten = touchedInputs.findOverwrittenFile(edge, record.get());
-      if (overwritten.isPresent()) {
-        return new Verdict.Dirty(overwritten.get() + " has changed, and an input is newer");
-      }
-    } catch (IOException e) {
-      return new Verdict.Dirty("its files cannot be compared: " + e.getMessage());
     }
     if (hasCurrentDyndep(edge) && !dyndepFiles.hasStatement(edge)) {
       return new Verdict.Dirty("its dyndep file is missing, is malformed or does not mention it");
@@ -293,6 +274,11 @@ public final class NeededEdges {
   }
 
   private List<String> listAlwaysDirtyOutputs(BuildEdge edge) {
+    if (isLocal.test(edge)) {
+      return edge.hasRestat()
+          ? List.of()
+          : edge.outputs().stream().filter(this::isMissing).toList();
+    }
     if (!edge.isPhony()) {
       return history
           .findRecord(edge.getName())

@@ -126,12 +126,6 @@ public final class PlanBuilder {
           task.getPreviousResultBuilder().setObservations(observations);
       case NeededEdges.Verdict.Dirty(String reason) -> task.setExecutionReason(reason);
     }
-    if (task.hasPreviousResult() && !prerequisites.dependencies().isEmpty()) {
-      history
-          .findRecord(edge.getName())
-          .map(EdgeRecord::getSourceTreeOutputsList)
-          .ifPresent(task.getPreviousResultBuilder()::addAllSourceTreeOutputs);
-    }
     if (edge.dyndep().isPresent()) {
       // A restart can change the file, and the coordinator then removes these.
       Set<Integer> dynamic = new TreeSet<>(prerequisites.dependencies());

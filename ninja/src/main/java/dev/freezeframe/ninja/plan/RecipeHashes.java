@@ -23,18 +23,10 @@ public final class RecipeHashes {
     return hashesByEdge.computeIfAbsent(edge.index(), _ -> computeHash(edge));
   }
 
-  /** Identifies the part of the recipe whose change makes {@code ninja} run {@code edge}. */
-  public static long computeCommandHash(BuildEdge edge) {
-    return Digests.computeDigest(ByteString.copyFromUtf8(formatCommand(edge)))
-        .getSha256()
-        .asReadOnlyByteBuffer()
-        .getLong();
-  }
-
   /** As in Ninja, the command of a generator may change. */
   private static String formatCommand(BuildEdge edge) {
     NinjaEdge statement = edge.statement();
-    return statement.expandVariable("generator").isEmpty()
+    return !edge.isGenerator()
         ? statement.getCommand() + "\0\0" + statement.expandVariable("rspfile_content")
         : "\0\0";
   }

@@ -2,7 +2,10 @@ package dev.freezeframe.ninja.result;
 
 import dev.freezeframe.action.ChangedView;
 import dev.freezeframe.action.Observations;
+import dev.freezeframe.ninja.local.NinjaState;
+import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.scan.BuildView;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
@@ -31,16 +34,26 @@ public final class FinalFiles {
 
   /** Each of {@code results} must follow its dependencies. */
   public FinalFiles(
-      Path buildDirectory,
+      BuildGraph graph,
       BuildView submitted,
       List<FileEntry> sourceOverrides,
       List<StagedResult> results)
       throws IOException {
-    this.buildDirectory = buildDirectory;
+    this.buildDirectory = graph.getBuildDirectory();
     this.submitted = submitted;
     this.roots = new ChangedView(submitted.roots());
     this.view = new BuildView(roots, submitted.host());
     sourceOverrides.forEach(source -> roots.applyChange(makeAbsolute(source)));
+    // The publication creates these, which changes the listing of their directory.
+    for (Path log : NinjaState.listLogFiles(graph)) {
+      if (roots.covers(log.toString()) && roots.findEntry(log.toString()).isEmpty()) {
+        roots.applyChange(
+            FileEntry.newBuilder()
+                .setPath(log.toString())
+                .setFile(Digest.getDefaultInstance())
+                .build());
+      }
+    }
     for (StagedResult staged : results) {
       for (FileEntry output : listOutputs(staged)) {
         roots.applyChange(output);

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.InvalidTreeException;
-import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.ninja.local.NinjaState;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.ninja.state.PublishedVersions;
 import dev.freezeframe.ninja.state.RestrictedOutputs;
@@ -16,6 +16,7 @@ import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -24,7 +25,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +46,7 @@ public final class OutputPublisher {
   private final Path buildDirectory;
   private final List<Path> roots;
   private final Path stateDirectory;
-  private final Path logFile;
+  private final List<Path> logFiles;
   private final SubmittedFiles submitted;
   private final PublishedVersions published;
   private final FileDigests digests;
@@ -55,41 +55,30 @@ public final class OutputPublisher {
   private final Map<Integer, StagedResult> resultsByTask = new HashMap<>();
   private final LocalChanges acceptedChanges = new LocalChanges();
   private final Set<String> conflicts = new TreeSet<>();
-  private final Set<String> execDependentPaths = new TreeSet<>();
+
   private final Set<String> unorderedPaths = new TreeSet<>();
-  private final Set<String> changedOverrides = new TreeSet<>();
-  private final Map<String, SourceGuard.Objection> objections = new HashMap<>();
-  private final Set<String> editedPaths = new TreeSet<>();
+
   private final Set<String> undonePaths = new TreeSet<>();
   private boolean trustsFileDigests;
 
   /**
-   * The possible nested builds that {@code exec} or a restart has changed, and the writers of
-   * {@link #execDependentPaths}.
-   */
-  private final List<StagedResult> irregularBuilds = new ArrayList<>();
-
-  /**
-   * @param logFile that of {@link NinjaLog}
-   * @param runKey differs from that of every other run that has been published from {@code
-   *     stateDirectory}
+   * @param logFiles as in {@link NinjaState#listLogFiles}
    * @param isDeclaredOutput takes a path as a plan writes it
    */
   public OutputPublisher(
       BuildWorkspace workspace,
       Path stateDirectory,
-      Path logFile,
-      String runKey,
+      List<Path> logFiles,
+      PublishedVersions published,
       SubmittedFiles submitted,
       FileDigests digests,
-      Predicate<String> isDeclaredOutput)
-      throws IOException {
+      Predicate<String> isDeclaredOutput) {
     this.buildDirectory = Path.of(workspace.getBuildDirectory());
     this.roots = workspace.getRootsList().stream().map(root -> Path.of(root.getPath())).toList();
     this.stateDirectory = stateDirectory;
-    this.logFile = logFile.normalize();
+    this.logFiles = logFiles;
     this.submitted = submitted;
-    this.published = new PublishedVersions(stateDirectory, runKey);
+    this.published = published;
     this.digests = digests;
     this.isDeclaredOutput = isDeclaredOutput;
   }
@@ -103,28 +92,16 @@ public final class OutputPublisher {
   }
 
   /** Writes nothing. Call it once, with each of {@code results} after its dependencies. */
-  public void selectChanges(
-      List<StagedResult> results, List<FileEntry> sourceOverrides, SourceGuard guard)
+  void selectChanges(List<StagedResult> results, List<FileEntry> sourceOverrides)
       throws IOException {
     Set<String> overriddenPaths =
         sourceOverrides.stream().map(this::resolvePath).collect(Collectors.toSet());
-    LocalChanges changes = collectChanges(results, overriddenPaths);
-    for (LocalChange change : changes.listChanges()) {
-      String path = change.entry().getPath();
-      FileEntry earlier =
-          published.listEarlierVersions(path).stream()
-              .findFirst()
-              .orElse(LocalChange.createDeletion(path));
-      guard
-          .findObjection(submitted.getVersion(path), change.entry(), earlier)
-          .ifPresent(objection -> objections.put(path, objection));
-      if (guard.keepsEdit(submitted.getVersion(path), earlier)) {
-        editedPaths.add(path);
-      }
-    }
+    LocalChanges changes = collectChanges(results);
     // Only attempts that have been superseded since an earlier publication have changed these.
     for (String path : published.listRunPaths()) {
-      if (changes.findChange(path).isEmpty() && !overriddenPaths.contains(path)) {
+      if (changes.findChange(path).isEmpty()
+          && !overriddenPaths.contains(path)
+          && !logFiles.contains(Path.of(path))) {
         undonePaths.add(path);
         changes.addChange(
             LocalChange.fromEntry(
@@ -157,7 +134,7 @@ public final class OutputPublisher {
   }
 
   /** Applies the selected changes. Deletions come last, so a failure loses no moved file. */
-  public void writeChanges(long submissionTimeMs) throws IOException {
+  void writeChanges(long submissionTimeMs) throws IOException {
     List<LocalChange> writes = clampTimes(stageSubmittedFiles(), submissionTimeMs);
     try (RestrictedOutputs restricted = new RestrictedOutputs(stateDirectory)) {
       restricted.recordChanges(writes.stream().map(LocalChange::entry).toList());
@@ -174,7 +151,7 @@ public final class OutputPublisher {
       LocalChange change = write;
       // A revised log makes its edge run again, so an edit of an unrelated file must not count.
       if (write.entry().hasFile()
-          && write.getFile().endsWith(logFile.getFileName())
+          && write.getFile().endsWith(logFiles.getFirst().getFileName())
           && resultsByTask.containsKey(write.task())
           && findFirstEditTime(submissionTimeMs, selectReadPaths(write.task())).isPresent()) {
         change = times.clampLoggedTimes(write);
@@ -199,7 +176,7 @@ public final class OutputPublisher {
         isSelected.and(
             path ->
                 acceptedChanges.findChange(path).isEmpty()
-                    && !Path.of(path).equals(logFile)
+                    && !logFiles.contains(Path.of(path))
                     && !path.contains("/.git/")));
   }
 
@@ -220,154 +197,42 @@ public final class OutputPublisher {
     }
   }
 
-  /**
-   * Returns a test for the files that the {@link #irregularBuilds} may have read. Call it before
-   * the run is recorded in {@code history}.
-   */
-  public Predicate<String> selectIrregularReads(BuildHistory history) throws IOException {
-    Set<String> readPaths = new HashSet<>(execDependentPaths);
-    boolean hasUnknownReads = false;
-    BitSet ancestors = new BitSet();
-    for (StagedResult staged : irregularBuilds) {
-      staged.knownReads().forEach(read -> readPaths.add(read.getPath()));
-      if (staged.observations().isEmpty() && hasWrittenSeveralFiles(staged.result())) {
-        hasUnknownReads = true;
-        ancestors.or(findAncestors(staged.result()));
-      }
-    }
-    if (!hasUnknownReads) {
-      return readPaths::contains;
-    }
-    AncestorOutputs ancestorOutputs =
-        new AncestorOutputs(
-            resultsByTask.values().stream()
-                .map(StagedResult::result)
-                .filter(result -> ancestors.get(result.getTask()))
-                .toList(),
-            history,
-            buildDirectory);
-    // All sources are advanced, and an edited output must stay newer than its own.
-    for (String path : published.listEarlierPaths()) {
-      if (!Path.of(path).startsWith(buildDirectory) && isEdited(path)) {
-        readPaths.add(path);
-      }
-    }
-    // Any other output may be outdated, and must not seem newer than it is.
-    return path ->
-        readPaths.contains(path)
-            || ancestorOutputs.containsPath(path)
-            || (!Path.of(path).startsWith(buildDirectory) && !isPublished(path));
-  }
-
-  /**
-   * Keeps a nested build from reusing what {@code exec} or a restart's override has caused. Call it
-   * after the digests of the outputs have been confirmed.
-   *
-   * @param isRead from {@link #selectIrregularReads}
-   */
-  public void markIrregularFiles(Predicate<String> isRead) throws IOException {
-    if (irregularBuilds.isEmpty()) {
-      return;
-    }
-    Set<String> writtenPaths = new HashSet<>();
-    for (StagedResult staged : irregularBuilds) {
-      staged.result().getOutputsList().forEach(output -> writtenPaths.add(resolvePath(output)));
-    }
-    writtenPaths.removeAll(execDependentPaths);
-    digests.advanceTimes(isRead.and(path -> !writtenPaths.contains(path)));
-    // An ancestor can write its files again with old times, which ends their advance. Only a new
-    // file may become older, because no earlier output has been made from another version of it.
-    Set<String> newPaths = new HashSet<>();
-    for (String path : writtenPaths) {
-      if (Path.of(path).startsWith(buildDirectory)
-          && !isDeclared(path)
-          && acceptedChanges.findChange(path).isPresent()
-          && submitted.getVersion(path).getDeleted()
-          && published.listEarlierVersions(path).isEmpty()) {
-        newPaths.add(path);
-      }
-    }
-    digests.backdateTimes(newPaths::contains);
-  }
-
-  /** Returns whether the submitted file is not the one that an earlier run has published. */
-  private boolean isEdited(String path) throws IOException {
-    for (FileEntry earlier : published.listEarlierVersions(path)) {
-      FileEntry original = submitted.getVersion(path);
-      if (original.hasFile() && !original.getFile().equals(earlier.getFile())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean isPublished(String path) {
-    return !published.listEarlierVersions(path).isEmpty()
-        || !published.listRunVersions(path).isEmpty();
-  }
-
   public void reportWithheldFiles(Consumer<String> printLine) {
-    if (!execDependentPaths.isEmpty()) {
-      printLine.accept(
-          "These files were left as they are, because their changes may come from exec: "
-              + formatPaths(execDependentPaths));
-    }
     if (!unorderedPaths.isEmpty()) {
       printLine.accept(
           "These files lack the changes of a failed task, because an independent task has written them too: "
               + formatPaths(unorderedPaths));
     }
-    if (!changedOverrides.isEmpty()) {
-      printLine.accept(
-          "These files were left as they are, because the tasks changed a restart's replacement: "
-              + formatPaths(changedOverrides));
-    }
   }
 
   /** Throws if an output was left out to preserve a local file. */
   public void checkConflicts() throws IOException {
-    Set<String> changedPaths = new TreeSet<>(conflicts);
-    changedPaths.removeAll(objections.keySet());
-    Set<String> repatchedPaths = listConflicts(SourceGuard.Objection.REPEATED_PATCH);
-    Set<String> discardedPaths = listConflicts(SourceGuard.Objection.DISCARDED_EDIT);
-    Set<String> revertedPaths = listRevertedPaths();
-    List<String> messages = new ArrayList<>();
-    addMessage(
-        messages,
-        changedPaths,
-        "the build changed files that were also changed on this machine meanwhile, or were not uploaded, and the local versions were kept: %s. Their edges run again in the next build");
-    addMessage(
-        messages,
-        discardedPaths,
-        "edges that ninja would not have run have replaced or deleted edited sources, and the edits were kept: %s. Move these files away to build");
-    addMessage(
-        messages,
-        revertedPaths,
-        "edges that ninja would not have run have undone edits of sources or repeated a change of them, and the local versions were kept: %s. Build again to use them");
-    addMessage(
-        messages,
-        repatchedPaths,
-        "edges that ninja would not have run have patched sources a second time, and the local versions were kept: %s. The next build first runs the edges that create them. If those keep existing files, delete these");
-    if (!messages.isEmpty()) {
-      throw new IOException(String.join("; ", messages));
+    if (hasConflicts()) {
+      throw new IOException(
+          "the build changed files that were also changed on this machine meanwhile, or were not uploaded, and the local versions were kept: %s. Their edges run again in the next build"
+              .formatted(formatPaths(conflicts)));
     }
   }
 
-  /** Returns the edited files that are kept, and of which the run has no new version. */
-  public Set<String> listRevertedPaths() {
-    return listConflicts(SourceGuard.Objection.REVERTED_EDIT);
+  /** Returns the paths that lack the version which a selected result has written. */
+  Set<String> listConflicts() {
+    return conflicts;
   }
 
-  /** Returns whether a file lacks the version that a recorded execution has written. */
-  public boolean hasOmittedChanges() {
-    return hasConflicts() || !listWithheldPaths().isEmpty() || !undonePaths.isEmpty();
-  }
-
-  /** Returns the paths whose changes are left out because of {@code exec} or a restart. */
-  Set<String> listWithheldPaths() {
-    Set<String> paths = new TreeSet<>(execDependentPaths);
-    paths.addAll(changedOverrides);
-    return paths;
+  /** Returns whether this machine has {@code files}, whose paths are absolute. */
+  boolean hasLocalVersions(List<FileEntry> files) throws IOException {
+    ConflictCheck check = new ConflictCheck(digests, new LocalChanges());
+    try {
+      for (FileEntry file : files) {
+        if (!check.isReplaceable(LocalChange.fromEntry(file), List.of(file))) {
+          return false;
+        }
+      }
+      return true;
+    } catch (AccessDeniedException _) {
+      // Only the selection of the changes grants access to a restricted output.
+      return false;
+    }
   }
 
   /** Returns the paths that lose the change of an earlier publication of the run. */
@@ -375,30 +240,8 @@ public final class OutputPublisher {
     return undonePaths;
   }
 
-  /** Returns the paths whose new versions have been left out. */
-  Set<String> listStalePaths() {
-    Set<String> paths = new TreeSet<>(conflicts);
-    paths.removeAll(listRevertedPaths());
-    return paths;
-  }
-
-  Set<String> listConflicts(SourceGuard.Objection objection) {
-    return conflicts.stream()
-        .filter(path -> objections.get(path) == objection)
-        .collect(Collectors.toCollection(TreeSet::new));
-  }
-
-  private static void addMessage(List<String> messages, Set<String> paths, String template) {
-    if (!paths.isEmpty()) {
-      messages.add(template.formatted(formatPaths(paths)));
-    }
-  }
-
-  private LocalChanges collectChanges(List<StagedResult> results, Set<String> overriddenPaths)
-      throws IOException {
+  private LocalChanges collectChanges(List<StagedResult> results) throws IOException {
     LocalChanges changes = new LocalChanges();
-    // The tasks in whose sandboxes exec has run, and their descendants.
-    BitSet execDependentTasks = new BitSet();
     results.forEach(staged -> resultsByTask.put(staged.result().getTask(), staged));
     // No result depends on a failed one.
     for (StagedResult staged :
@@ -406,35 +249,19 @@ public final class OutputPublisher {
             .sorted(Comparator.comparing(staged -> staged.result().getFailed()))
             .toList()) {
       EdgeResult result = staged.result();
-      boolean dependsOnExec =
-          result.getTouchedByExec()
-              || result.getDependenciesList().stream().anyMatch(execDependentTasks::get);
-      execDependentTasks.set(result.getTask(), dependsOnExec);
-      boolean isIrregular =
-          (result.getTouchedByExec() || result.getOverridden()) && mayBeNestedBuild(staged);
-      // Its edge runs again, and must then find its other sources unpatched too.
-      boolean withholdsPatches =
-          !overriddenPaths.isEmpty()
-              && result.getOutputsList().stream()
-                  .anyMatch(output -> overriddenPaths.contains(resolvePath(output)))
-              && hasOnlyPatchesAndStamp(result, overriddenPaths);
       BitSet ancestors = result.getFailed() ? findAncestors(result) : new BitSet();
       for (int index = 0; index < result.getOutputsCount(); index++) {
         FileEntry output = result.getOutputs(index);
         String path = resolvePath(output);
-        if (StagedResult.isDiscardedDepfile(output, result.getEdge())) {
+        if (output.equals(StagedResult.OMITTED_OUTPUT)
+            || StagedResult.isDiscardedDepfile(output, result.getEdge())) {
           continue;
         }
         if (roots.stream().noneMatch(Path.of(path)::startsWith)) {
           throw new InvalidTreeException(
               "output " + path + " is outside the source and build directories");
         }
-        if (overriddenPaths.contains(path) || (withholdsPatches && isSourcePatch(output))) {
-          changedOverrides.add(path);
-        } else if (dependsOnExec && mayChangeSource(output)) {
-          execDependentPaths.add(path);
-          isIrregular = true;
-        } else if (result.getFailed()
+        if (result.getFailed()
             && changes
                 .findChange(path)
                 .filter(earlier -> isUnseenVersion(earlier, result, ancestors))
@@ -452,65 +279,8 @@ public final class OutputPublisher {
                   entry.build(), Optional.of(staged.getOutputFile(index)), result.getTask()));
         }
       }
-      if (isIrregular) {
-        irregularBuilds.add(staged);
-      }
     }
     return changes;
-  }
-
-  private static boolean hasWrittenSeveralFiles(EdgeResult result) {
-    return result.getOutputsList().stream()
-            .filter(
-                output ->
-                    output.hasFile() && !output.getPath().equals(result.getEdge().getDepfile()))
-            .count()
-        > 1;
-  }
-
-  /** A nested build with one target has looked that up. So has a compile, which has a depfile. */
-  private boolean mayBeNestedBuild(StagedResult staged) {
-    EdgeResult result = staged.result();
-    if (hasWrittenSeveralFiles(result)) {
-      return true;
-    }
-    Set<String> paths =
-        result.getOutputsList().stream()
-            .filter(FileEntry::hasFile)
-            .map(this::resolvePath)
-            .collect(Collectors.toSet());
-    return result.getEdge().getDepfile().isEmpty()
-        && staged.observations().orElse(List.of()).stream()
-            .anyMatch(read -> paths.contains(read.getPath()));
-  }
-
-  /** Any other file of {@code result} may be a marker that makes its next execution do nothing. */
-  private boolean hasOnlyPatchesAndStamp(EdgeResult result, Set<String> overriddenPaths)
-      throws IOException {
-    int stampCount = 0;
-    for (FileEntry output : result.getOutputsList()) {
-      String path = resolvePath(output);
-      if ((output.hasDirectory() && !output.getCreated())
-          || overriddenPaths.contains(path)
-          || isSourcePatch(output)) {
-        continue;
-      }
-      if (!isDeclared(path)) {
-        return false;
-      }
-      stampCount++;
-    }
-    return stampCount <= 1;
-  }
-
-  /** Returns whether {@code output} has changed an undeclared source in place. */
-  private boolean isSourcePatch(FileEntry output) throws IOException {
-    String path = resolvePath(output);
-    return output.hasFile()
-        && !output.getCreated()
-        && !Path.of(path).startsWith(buildDirectory)
-        && !isDeclared(path)
-        && submitted.getVersion(path).hasFile();
   }
 
   private boolean isDeclared(String path) {
@@ -558,19 +328,6 @@ public final class OutputPublisher {
     }
   }
 
-  /** Any other path than a declared output or a new one in the build directory may be a source. */
-  private boolean mayChangeSource(FileEntry output) throws IOException {
-    String path = output.getPath();
-    for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 1)) {
-      if (isDeclaredOutput.test(path.substring(0, end))) {
-        return false;
-      }
-    }
-    FileEntry original = submitted.getVersion(resolvePath(output));
-    return !(original.getDeleted() && Path.of(original.getPath()).startsWith(buildDirectory))
-        && !(output.hasDirectory() && original.hasDirectory());
-  }
-
   /** A path that one task has created and another has deleted is unchanged. */
   private boolean hasEffect(LocalChange deletion, ConflictCheck check) throws IOException {
     String path = deletion.entry().getPath();
@@ -579,9 +336,9 @@ public final class OutputPublisher {
   }
 
   private boolean admitChange(LocalChange change, ConflictCheck check) throws IOException {
-    // NinjaLog revises the published log, which therefore differs from every recorded version.
+    // A publication revises the logs, which therefore differ from every recorded version.
     boolean isReplaceable =
-        (change.entry().hasFile() && change.getFile().equals(logFile))
+        (change.entry().hasFile() && logFiles.contains(change.getFile()))
             || check.isReplaceable(change, listReplaceableVersions(change));
     if (!isReplaceable) {
       conflicts.add(change.entry().getPath());
@@ -592,10 +349,7 @@ public final class OutputPublisher {
   private List<FileEntry> listReplaceableVersions(LocalChange change) throws IOException {
     String path = change.entry().getPath();
     FileEntry original = submitted.getVersion(path);
-    List<FileEntry> versions = new ArrayList<>(List.of(change.entry()));
-    if (!objections.containsKey(path)) {
-      versions.add(original);
-    }
+    List<FileEntry> versions = new ArrayList<>(List.of(change.entry(), original));
     versions.addAll(published.listRunVersions(path));
     boolean isInBuildDirectory = change.getFile().startsWith(buildDirectory);
     boolean isDeclared = isDeclared(path);
@@ -609,9 +363,7 @@ public final class OutputPublisher {
       // case the task may have meant to append to it.
       versions.addAll(published.listEarlierVersions(path));
     }
-    if (trustsFileDigests
-        && !objections.containsKey(path)
-        && (isDeclared || isInBuildDirectory || original.hasFile())) {
+    if (trustsFileDigests && (isDeclared || isInBuildDirectory || original.hasFile())) {
       for (Digest digest : digests.findDigest(change.getFile()).stream().toList()) {
         FileEntry.Builder file = FileEntry.newBuilder().setFile(digest);
         versions.addAll(List.of(file.build(), file.setExecutable(true).build()));
@@ -651,7 +403,7 @@ public final class OutputPublisher {
         versions.add(change.entry());
       }
     }
-    published.saveVersions(versions, editedPaths);
+    published.saveVersions(versions);
   }
 
   private boolean isPrerequisite(LocalChange deletion) {

@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
  * and it is moved to just before that.
  */
 final class OutputTimes {
-  /** The third field of a line of a {@link NinjaLog} is a modification time. */
+  /** The third field of a line of {@code .ninja_log} is a modification time. */
   private static final Pattern LOGGED_TIME = Pattern.compile("(?md)^(\\d+\t\\d+\t)(\\d+)(?=\t)");
 
   private final long nowNanos = FileMetadata.getCurrentTimeNanos();

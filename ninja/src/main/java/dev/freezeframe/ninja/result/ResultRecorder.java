@@ -4,26 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.action.ChangedView;
-import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.action.FileView;
-import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.action.PathResolver;
-import dev.freezeframe.action.SourceReplacements;
 import dev.freezeframe.action.TreeView;
 import dev.freezeframe.files.Digests;
-import dev.freezeframe.files.FileMetadata;
-import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
-import dev.freezeframe.ninja.plan.DyndepFiles;
-import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.state.AncestryHashes;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.HistoryCheck;
-import dev.freezeframe.ninja.state.PublishedVersions;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
@@ -32,25 +24,17 @@ import dev.freezeframe.protocol.ObservationTable;
 import dev.freezeframe.protocol.Substitute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Turns the results of a run into the records that the next build checks. Thread-safe.
@@ -74,37 +58,25 @@ public final class ResultRecorder {
 
   private final BuildGraph graph;
   private final BuildHistory history;
-  private final DyndepFiles dyndepFiles;
+  private final RunPublication publication;
   private final FinalFiles files;
-  private final Set<String> revertedPaths;
+
   private final HistoryCheck check;
   private final Map<Observation, Boolean> changesByObservation = new ConcurrentHashMap<>();
   private final Map<String, List<Observation>> declaredObservations = new ConcurrentHashMap<>();
-  private final Map<String, List<String>> rewrittenPathsByEdge = new ConcurrentHashMap<>();
 
-  /**
-   * @param revertedPaths the edited files that stay in place of the version that their writers have
-   *     written once more
-   */
-  public ResultRecorder(
-      BuildGraph graph,
-      DyndepFiles dyndepFiles,
-      BuildHistory history,
-      FinalFiles files,
-      Set<String> revertedPaths) {
-    this.dyndepFiles = dyndepFiles;
-    this.revertedPaths = revertedPaths;
-    this.graph = graph;
-    this.history = history;
+  public ResultRecorder(RunPublication publication, FinalFiles files) {
+    this.publication = publication;
+    this.graph = publication.getContext().graph();
+    this.history = publication.getContext().history();
     this.files = files;
     this.check = new HistoryCheck(history, files.getView().roots());
   }
 
   /** Returns the records that are new or have changed, by edge name. */
-  public Map<String, BuildHistory.NewRecord> createRecords(List<StagedResult> results)
-      throws IOException {
+  public Map<String, BuildHistory.NewRecord> createRecords() {
     Map<String, BuildHistory.NewRecord> records = new ConcurrentHashMap<>();
-    results.parallelStream()
+    publication.getResults().parallelStream()
         .filter(staged -> graph.isGenerated(staged.result().getTaskName()))
         .forEach(
             staged -> {
@@ -113,14 +85,13 @@ public final class ResultRecorder {
               try {
                 (staged.result().getSkipped()
                         ? refreshRecord(edge, staged.result())
-                        : Optional.of(recordExecution(edge, staged, List.of())))
+                        : Optional.of(recordExecution(edge, staged)))
                     .ifPresent(record -> records.put(name, record));
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
             });
-    addPatchedSources(records, results);
-    invalidateReplacedSources(records, results);
+
     addAncestryHashes(records);
     return records;
   }
@@ -132,163 +103,13 @@ public final class ResultRecorder {
         .or(() -> history.findRecord(name));
   }
 
-  /** A file that an ancestor has created stays editable after a patch. */
-  private void addPatchedSources(
-      Map<String, BuildHistory.NewRecord> records, List<StagedResult> results) throws IOException {
-    SourceCreators creators = new SourceCreators(graph, name -> findRecord(records, name));
-    for (StagedResult staged : results) {
-      String name = staged.result().getTaskName();
-      List<String> rewrittenPaths = rewrittenPathsByEdge.getOrDefault(name, List.of());
-      if (rewrittenPaths.isEmpty()) {
-        continue;
-      }
-      // A creator that has found its files in place no longer lists them.
-      Set<String> earlierPaths =
-          new HashSet<>(
-              history
-                  .findRecord(name)
-                  .orElse(EdgeRecord.getDefaultInstance())
-                  .getPatchedSourcesList());
-      if (rewrittenPaths.stream()
-          .anyMatch(path -> Path.of(path).startsWith(graph.getBuildDirectory()))) {
-        for (String ancestor : creators.listAncestors(name)) {
-          listOutputObservations(records, ancestor).stream()
-              .map(Observation::getPath)
-              .filter(path -> Path.of(path).startsWith(graph.getBuildDirectory()))
-              .forEach(earlierPaths::add);
-        }
-      }
-      List<String> patchedPaths =
-          rewrittenPaths.stream()
-              .filter(
-                  path ->
-                      earlierPaths.contains(path)
-                          || !creators.listCreatingAncestors(name, path).isEmpty())
-              .toList();
-      if (!patchedPaths.isEmpty()) {
-        records.put(
-            name, recordExecution(graph.findProducer(name).orElseThrow(), staged, patchedPaths));
-      }
-    }
-  }
-
-  private List<Observation> listOutputObservations(
-      Map<String, BuildHistory.NewRecord> records, String name) {
-    BuildHistory.NewRecord added = records.get(name);
-    List<Observation> observations =
-        added != null
-            ? added.observations()
-            : history
-                .findRecord(name)
-                .filter(EdgeRecord::hasObservations)
-                .map(history::listObservations)
-                .orElse(List.of());
-    int count = findRecord(records, name).map(EdgeRecord::getOutputObservationCount).orElse(0);
-    return observations.stream().limit(count).toList();
-  }
-
-  /**
-   * An edge does not observe its {@link SourceTreeOutputs}. If an ancestor has replaced one, and
-   * the edge has not succeeded in this run, it must execute in a later one.
-   */
-  private void invalidateReplacedSources(
-      Map<String, BuildHistory.NewRecord> records, List<StagedResult> results) throws IOException {
-    Set<String> succeeded =
-        results.stream()
-            .map(StagedResult::result)
-            .filter(result -> !result.getSkipped() && !result.getFailed())
-            .map(EdgeResult::getTaskName)
-            .collect(Collectors.toSet());
-    SourceCreators creators =
-        new SourceCreators(
-            graph,
-            name -> succeeded.contains(name) ? Optional.empty() : findRecord(records, name),
-            EdgeRecord::getSourceTreeOutputsList);
-    NavigableSet<String> paths = new TreeSet<>(creators.getPaths());
-    if (paths.isEmpty()) {
-      return;
-    }
-    Map<String, Set<String>> replacedPathsByEdge = new HashMap<>();
-    for (StagedResult staged : results) {
-      for (FileEntry output : files.listOutputs(staged)) {
-        for (String path :
-            SourceReplacements.listReplacedPaths(paths, output, files.getSubmittedView().roots())) {
-          creators.listCreators(path).stream()
-              .filter(name -> creators.isAncestor(staged.result().getTaskName(), name))
-              .forEach(
-                  name ->
-                      replacedPathsByEdge.computeIfAbsent(name, _ -> new TreeSet<>()).add(path));
-        }
-      }
-    }
-    replacedPathsByEdge.forEach(
-        (name, replaced) -> {
-          EdgeRecord record = findRecord(records, name).orElseThrow();
-          // A record keeps the observations of its last stored execution.
-          EdgeRecord.Builder changed =
-              (record.hasObservations() ? record : history.findRecord(name).orElse(record))
-                  .toBuilder();
-          // These files no longer have its patch, so it may apply that again.
-          Set<String> unpatched = new HashSet<>(record.getPatchedSourcesList());
-          unpatched.retainAll(replaced);
-          changed
-              .setExecutionReason(
-                  SourceReplacements.describeReplacement(replaced.iterator().next()))
-              .clearPatchedSources()
-              .addAllPatchedSources(omitPaths(record.getPatchedSourcesList(), unpatched))
-              .clearSourceTreeOutputs()
-              .addAllSourceTreeOutputs(omitPaths(record.getSourceTreeOutputsList(), unpatched));
-          records.put(name, new BuildHistory.NewRecord(changed.build(), List.of()));
-        });
-  }
-
-  /**
-   * Returns the recorded edges that the manifest lacks, and of whose {@link SourceTreeOutputs} the
-   * run or the user has replaced one. They must execute if they return.
-   */
-  public Set<String> listReplacedAbsentEdges(List<StagedResult> results, Path stateDirectory)
-      throws IOException {
-    Map<String, List<String>> namesByPath = new HashMap<>();
-    for (String name : history.listAbsentEdges(graph)) {
-      for (String path : history.findRecord(name).orElseThrow().getSourceTreeOutputsList()) {
-        namesByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(name);
-      }
-    }
-    Set<String> names = new HashSet<>();
-    NavigableSet<String> paths = new TreeSet<>(namesByPath.keySet());
-    if (paths.isEmpty()) {
-      return names;
-    }
-    FileView submitted = files.getSubmittedView().roots();
-    List<FileEntry> changes = new ArrayList<>();
-    results.forEach(staged -> changes.addAll(files.listOutputs(staged)));
-    // A published version counts as a replacement exactly if the submitted one differs from it.
-    for (FileEntry published : PublishedVersions.listWrittenFiles(stateDirectory)) {
-      changes.add(published.toBuilder().clearCreated().build());
-    }
-    for (String path : paths) {
-      if (submitted.findEntry(path).isEmpty()) {
-        names.addAll(namesByPath.getOrDefault(path, List.of()));
-      }
-    }
-    for (FileEntry change : changes) {
-      SourceReplacements.listReplacedPaths(paths, change, submitted)
-          .forEach(path -> names.addAll(namesByPath.getOrDefault(path, List.of())));
-    }
-    return names;
-  }
-
-  private static List<String> omitPaths(List<String> paths, Set<String> omitted) {
-    return paths.stream().filter(path -> !omitted.contains(path)).toList();
-  }
-
-  private void addAncestryHashes(Map<String, BuildHistory.NewRecord> records) throws IOException {
+  private void addAncestryHashes(Map<String, BuildHistory.NewRecord> records) {
     List<String> names =
         records.entrySet().stream()
             .filter(entry -> entry.getValue().record().getSubstitutesCount() > 0)
             .map(Map.Entry::getKey)
             .toList();
-    if (names.isEmpty() || !isGraphOfRun()) {
+    if (names.isEmpty() || !publication.getContext().isGraphOfRun()) {
       return;
     }
     AncestryHashes hashes = new AncestryHashes(graph, name -> findRecord(records, name));
@@ -302,23 +123,8 @@ public final class ResultRecorder {
     }
   }
 
-  /** The manifest of a detached or interrupted run can have changed since its submission. */
-  private boolean isGraphOfRun() throws IOException {
-    FileView submitted = files.getSubmittedView();
-    FileView current = new LocalFileView(new DigestCache());
-    for (Path file : graph.getManifestFiles()) {
-      for (String step : PathResolver.tracePath(current, file)) {
-        Observation entry = Observations.observePath(current, step, Observation.Kind.ENTRY);
-        if (Observations.findDifference(List.of(entry), submitted).isPresent()) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  private BuildHistory.NewRecord recordExecution(
-      BuildEdge edge, StagedResult staged, List<String> patchedPaths) throws IOException {
+  private BuildHistory.NewRecord recordExecution(BuildEdge edge, StagedResult staged)
+      throws IOException {
     EdgeResult result = staged.result();
     List<FileEntry> outputs = files.listOutputs(staged);
     ChangedView ownFiles = new ChangedView(NO_FILES);
@@ -332,24 +138,18 @@ public final class ResultRecorder {
             .clearExecutionReason()
             .clearSubstitutes()
             .setOutputsHash(hashObservations(selection.outputs()));
-    if (result.getFailed() && hasMissingOutput(edge)) {
-      DeclaredChanges.markFailed(record, graph, edge, files.getSubmittedView());
-    } else if (result.getFailed()) {
-      // If an output is missing later, the user has deleted it.
-      record.clearFailed().clearOutputTimeNs();
-    } else {
+    if (!result.getFailed()) {
       record
-          .clearFailed()
-          .clearOutputTimeNs()
           .setRecipeHash(result.getEdge().getRecipeHash())
-          .setCommandHash(RecipeHashes.computeCommandHash(edge))
           .setElapsedMs(result.getElapsedMs())
-          .setRecordedTimeNs(FileMetadata.getCurrentTimeNanos())
           .clearGeneratedInputs()
           .addAllGeneratedInputs(
               staged.depfileInputs().stream()
                   .filter(input -> graph.findProducer(input).isPresent())
                   .toList());
+    }
+    if (!staged.isDebugResult()) {
+      record.clearOwnFiles().addAllOwnFiles(publication.getStatefulEdges().listOwnFiles(edge));
     }
     Optional<String> reason = staged.findIrregularity();
     if (reason.isPresent() || staged.observations().isEmpty()) {
@@ -357,85 +157,8 @@ public final class ResultRecorder {
       return new BuildHistory.NewRecord(record.build(), List.of());
     }
     selectReads(staged.observations().orElseThrow(), outputs, ownFiles, selection);
-    BuildEdge completeEdge = dyndepFiles.completeEdge(edge);
-    SourceTreeOutputs sourceOutputs =
-        new SourceTreeOutputs(
-            completeEdge,
-            () -> traceInputs(completeEdge, staged.depfileInputs()),
-            graph.getBuildDirectory(),
-            files.getSubmittedView().roots(),
-            outputs,
-            staged.observations().orElseThrow(),
-            Stream.of(
-                    SourceTreeOutputs.listCreatedPaths(record),
-                    patchedPaths,
-                    listEditedDirectories(outputs))
-                .flatMap(Collection::stream)
-                .toList());
-    rewrittenPathsByEdge.put(edge.getName(), sourceOutputs.listRewrittenPaths());
-    record.clearSourceTreeOutputs().addAllSourceTreeOutputs(sourceOutputs.listPaths());
-    record.clearPatchedSources().addAllPatchedSources(patchedPaths);
-    Set<String> editablePaths = Set.copyOf(sourceOutputs.listPaths());
-    record.clearRewrittenSources();
-    sourceOutputs.listRewrittenPaths().stream()
-        .filter(editablePaths::contains)
-        .forEach(record::addRewrittenSources);
-    observeRevertedPaths(outputs, selection);
-    selection.outputs().removeIf(sourceOutputs::isEditable);
-    selection.reads().removeIf(sourceOutputs::isEditable);
-    selection.substitutes().keySet().removeIf(sourceOutputs::isEditable);
-    if (record.getPatchedSourcesCount() + record.getRewrittenSourcesCount() > 0) {
-      // "git apply" reads the state of the repository, and must not be repeated after a commit.
-      Predicate<Observation> isGitState =
-          read -> read.getPath().contains("/.git/") && !sourceOutputs.isDeclaredInput(read);
-      selection.reads().removeIf(isGitState);
-      selection
-          .substitutes()
-          .keySet()
-          .removeIf(read -> isGitState.test(read) && !selection.outputs().contains(read));
-    }
     selectDeclaredPaths(edge, ownFiles, selection);
     return finishRecord(edge, record, selection);
-  }
-
-  /** Observations have real paths, whereas a manifest may name a file through symbolic links. */
-  private Set<String> traceInputs(BuildEdge edge, List<String> depfileInputs) throws IOException {
-    Set<String> paths = new HashSet<>();
-    for (String input : Stream.concat(edge.inputs().stream(), depfileInputs.stream()).toList()) {
-      paths.add(graph.getBuildDirectory().resolve(input).normalize().toString());
-      observeDeclaredPath(input).forEach(step -> paths.add(step.getPath()));
-    }
-    return paths;
-  }
-
-  /**
-   * An execution for the edited version has nothing to write, so none is needed until it changes.
-   */
-  private void observeRevertedPaths(List<FileEntry> outputs, Selection selection)
-      throws IOException {
-    for (FileEntry output : outputs) {
-      if (revertedPaths.contains(output.getPath())) {
-        Predicate<Observation> isReverted = found -> found.getPath().equals(output.getPath());
-        selection.outputs().removeIf(isReverted);
-        selection.reads().removeIf(isReverted);
-        selection.substitutes().keySet().removeIf(isReverted);
-        selection
-            .outputs()
-            .add(
-                Observations.observePath(
-                    files.getSubmittedView(), output.getPath(), Observation.Kind.ENTRY));
-      }
-    }
-  }
-
-  private List<String> listEditedDirectories(List<FileEntry> outputs) {
-    return outputs.stream()
-        .filter(output -> output.hasDirectory() && output.getCreated())
-        .map(FileEntry::getPath)
-        .filter(
-            directory ->
-                revertedPaths.stream().anyMatch(path -> FileTrees.isWithin(path, directory)))
-        .toList();
   }
 
   private void selectReads(
@@ -467,9 +190,7 @@ public final class ResultRecorder {
     for (String output : edge.outputs()) {
       List<Observation> steps = observeDeclaredPath(output);
       for (Observation step : steps) {
-        if (revertedPaths.contains(step.getPath())) {
-          continue;
-        }
+
         if (!step.equals(steps.getLast())
             || Observations.findDifference(List.of(step), files.getSubmittedView().roots())
                 .isEmpty()) {
@@ -596,15 +317,6 @@ public final class ResultRecorder {
         .addAllSubstitutes(selection.substitutes().values())
         .setOutputObservationCount(selection.outputs().size());
     return new BuildHistory.NewRecord(record.build(), observations);
-  }
-
-  private boolean hasMissingOutput(BuildEdge edge) throws IOException {
-    for (String output : edge.outputs()) {
-      if (isMissing(output)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean isMissing(String declaredPath) throws IOException {

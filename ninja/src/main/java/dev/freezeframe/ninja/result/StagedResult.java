@@ -4,6 +4,7 @@ import dev.freezeframe.action.ObservationReader;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.manifest.Depfiles;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
@@ -29,6 +30,9 @@ public record StagedResult(
     List<String> depfileInputs,
     Optional<List<Observation>> observations,
     List<Observation> knownReads) {
+  /** Takes the index of an output that is not published, since the index names a staged file. */
+  static final FileEntry OMITTED_OUTPUT = FileEntry.getDefaultInstance();
+
   /** Parses the depfile and the observations of {@code result}, and stages its other files. */
   public static StagedResult stageResult(
       EdgeResult result, ReceivedFiles files, BuildGraph graph, ObservationReader reader)
@@ -67,12 +71,29 @@ public record StagedResult(
   public StagedResult replaceDependencies(List<Integer> dependencies) {
     return dependencies.equals(result.getDependenciesList())
         ? this
-        : new StagedResult(
-            result.toBuilder().clearDependencies().addAllDependencies(dependencies).build(),
-            stagingDirectory,
-            depfileInputs,
-            observations,
-            knownReads);
+        : replaceResult(result.toBuilder().clearDependencies().addAllDependencies(dependencies));
+  }
+
+  StagedResult replaceOutputs(List<FileEntry> outputs) {
+    return replaceResult(result.toBuilder().clearOutputs().addAllOutputs(outputs));
+  }
+
+  StagedResult markOverridden() {
+    return replaceResult(result.toBuilder().setOverridden(true));
+  }
+
+  StagedResult markSkipped() {
+    return replaceResult(result.toBuilder().setSkipped(true).clearOutputs());
+  }
+
+  /** See {@link DebugResults}, which sets this for the descendants. */
+  boolean isDebugResult() {
+    return result.getOverridden() || result.getTouchedByExec();
+  }
+
+  private StagedResult replaceResult(EdgeResult.Builder changed) {
+    return new StagedResult(
+        changed.build(), stagingDirectory, depfileInputs, observations, knownReads);
   }
 
   static boolean isDiscardedDepfile(FileEntry output, EdgePlan edge) {
@@ -88,7 +109,7 @@ public record StagedResult(
       return Optional.of("exec ran in the sandbox of its last execution");
     }
     return result.getOverridden()
-        ? Optional.of("a restart changed its last execution")
+        ? Optional.of("a restart or exec affected its last execution")
         : Optional.empty();
   }
 

@@ -1,7 +1,11 @@
 package dev.freezeframe.ninja.run;
 
+import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.local.LocalEdges;
+import dev.freezeframe.ninja.local.LocalPlan;
 import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.result.DebugResults;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
 import dev.freezeframe.ninja.state.BuildSummaries;
 import dev.freezeframe.ninja.state.StateDirectory;
@@ -10,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -24,6 +29,8 @@ public final class BuildLoader implements Closeable {
   private final StateDirectory stateDirectory;
   private BackgroundTask<BuildGraph> firstGraph;
   private final Consumer<String> printLine;
+  private final LocalEdges localEdges;
+  private Optional<LocalPlan> localPlan = Optional.empty();
 
   /** {@code printLine} receives what commands print. */
   public BuildLoader(Path buildDirectory, String manifestName, Consumer<String> printLine)
@@ -36,14 +43,20 @@ public final class BuildLoader implements Closeable {
     this.stateDirectory = new StateDirectory(directory);
     this.firstGraph = startParser(directory, manifestName);
     this.printLine = printLine;
+    this.localEdges = new LocalEdges(stateDirectory);
   }
 
   /**
    * Returns nothing if the summary of the last build shows that there is no work. Otherwise it
-   * regenerates the manifest if that is out of date, while the files are examined.
+   * regenerates the manifest if that is out of date, while the files are examined, and lets {@code
+   * ninja} build the local edges.
    */
   public Optional<NinjaBuild> loadForNewRun(BuildOptions options)
       throws IOException, InterruptedException {
+    boolean dryRun = options.modes().contains(BuildOptions.Mode.DRY_RUN);
+    if (!dryRun) {
+      DebugResults.deleteOutputs(stateDirectory.getPath());
+    }
     String summaryKey = options.createSummaryKey(buildDirectory, manifestName);
     BuildSummaries.Verdict verdict =
         options.alwaysNeedsRun()
@@ -61,21 +74,57 @@ public final class BuildLoader implements Closeable {
     BackgroundTask<RunPlanner> early = new BackgroundTask<>("history-check", createPlanner);
     ManifestRegenerator.Result loaded =
         ManifestRegenerator.loadCurrentGraph(
-            stateDirectory,
-            manifestName,
-            firstGraph.awaitValue(),
-            options.modes().contains(BuildOptions.Mode.DRY_RUN),
-            printLine);
+            stateDirectory, manifestName, firstGraph.awaitValue(), dryRun, printLine);
     Optional<RunPlanner> ready = loaded.hasRunCommands() ? Optional.empty() : awaitPlanner(early);
     RunPlanner planner = ready.isPresent() ? ready.get() : createPlanner.computeValue();
+    BuildGraph graph = loaded.graph();
+    LocalPlan local = planLocalEdges(graph, options, planner);
+    if (local.buildEarlyEdges(printLine)) {
+      planner = createPlanner.computeValue();
+      // A local edge can write an input of the manifest, or ninja can regenerate it.
+      if (!graph.areManifestFilesUnchanged()) {
+        graph = BuildGraph.loadGraph(buildDirectory, manifestName);
+        local = planLocalEdges(graph, options, planner);
+      }
+    }
+    localPlan = Optional.of(local);
     return Optional.of(
         new NinjaBuild(
             stateDirectory,
-            loaded.graph(),
+            graph,
             planner.getHistory(),
             planner.getDigests(),
-            Optional.of(planner),
+            localEdges,
+            Optional.of(new NinjaBuild.Planning(planner, local)),
             printLine));
+  }
+
+  /** Returns whether the last loaded build leaves edges to {@code ninja}. */
+  public boolean hasLocalEdges() {
+    return localPlan.filter(plan -> !plan.isEmpty()).isPresent();
+  }
+
+  /**
+   * Lets {@code ninja} build the edges that follow the run, such as {@code install}.
+   *
+   * @param run has succeeded, and is empty if no task was needed
+   */
+  public void buildDeferredEdges(Optional<RunStatus> run) throws IOException, InterruptedException {
+    List<String> names = localPlan.map(LocalPlan::listDeferredEdges).orElse(List.of());
+    if (names.isEmpty()) {
+      return;
+    }
+    if (run.isPresent() && DebugResults.hasFiles(stateDirectory.getPath())) {
+      throw new IOException(
+          "%s did not run, because the outputs of run %s have changes from exec or a restart. Apply them to the local files and build again"
+              .formatted(names, run.get().run()));
+    }
+    localPlan.orElseThrow().buildDeferredEdges(printLine);
+  }
+
+  private LocalPlan planLocalEdges(BuildGraph graph, BuildOptions options, RunPlanner planner)
+      throws IOException, InterruptedException {
+    return new LocalPlan(graph, options, localEdges, () -> planner.listNeededEdges(graph));
   }
 
   /** Like {@link #loadForNewRun}, after the files have changed. */
@@ -91,7 +140,8 @@ public final class BuildLoader implements Closeable {
    */
   public NinjaBuild loadForSubmittedRun() throws IOException {
     BuildState state = stateDirectory.readState();
-    return NinjaBuild.restoreBuild(stateDirectory, state, firstGraph.awaitValue(), printLine);
+    return NinjaBuild.restoreBuild(
+        stateDirectory, state, firstGraph.awaitValue(), localEdges, printLine);
   }
 
   @Override

@@ -1,12 +1,13 @@
 package dev.freezeframe.ninja.run;
 
-import dev.freezeframe.client.text.TaskOutputText;
+import dev.freezeframe.files.FileMetadata;
+import dev.freezeframe.ninja.local.LocalNinja;
+import dev.freezeframe.ninja.local.NinjaState;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.manifest.Depfiles;
 import dev.freezeframe.ninja.manifest.EdgeSorter;
 import dev.freezeframe.ninja.plan.EdgeRecipe;
-import dev.freezeframe.ninja.result.Depfiles;
-import dev.freezeframe.ninja.result.NinjaLog;
 import dev.freezeframe.ninja.run.ManifestStamps.GeneratorStart;
 import dev.freezeframe.ninja.state.StateDirectory;
 import dev.freezeframe.protocol.Digest;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Brings the manifest itself up to date. A generator probes this machine and leaves files that
@@ -130,10 +132,11 @@ final class ManifestRegenerator {
     return paths;
   }
 
-  /** Returns the real paths of the manifest's files and of those from which it is generated. */
-  static Set<String> listManifestInputs(BuildGraph graph) throws IOException {
+  /** Returns the real paths of the manifest's files, its inputs and {@code localSources}. */
+  static Set<String> listClientInputs(BuildGraph graph, List<String> localSources)
+      throws IOException {
     Set<Path> files = new HashSet<>(graph.getManifestFiles());
-    listGeneratorInputs(graph)
+    Stream.concat(listGeneratorInputs(graph).stream(), localSources.stream())
         .forEach(input -> files.add(graph.getBuildDirectory().resolve(input)));
     return listRealPaths(files);
   }
@@ -335,29 +338,22 @@ final class ManifestRegenerator {
     markUnfinished(edge);
     ManifestStamps.hashCommand(edge).ifPresent(hash -> commands.put(edge.getName(), hash));
     if (commands.containsKey(edge.getName())) {
-      new NinjaLog(graph).invalidatePaths(Set.copyOf(edge.outputs()));
+      new NinjaState(graph).invalidateEdges(List.of(edge));
     }
     printLine.accept("Updating " + edge.getName() + " on this machine");
-    ProcessBuilder builder =
-        new ProcessBuilder("/bin/sh", "-c", recipe.command())
-            .directory(buildDirectory.toFile())
-            .redirectErrorStream(true);
-    // The launcher has replaced the variable for the JVM.
-    String callerLocale = System.getProperty("freezeframe.callerLocale");
-    if (callerLocale != null) {
-      builder
-          .environment()
-          .compute("LC_ALL", (_, _) -> callerLocale.isEmpty() ? null : callerLocale);
-    }
-    Process process = builder.start();
-    process.getOutputStream().close();
-    TaskOutputText.printLines(process.getInputStream(), printLine);
-    if (process.waitFor() != 0) {
+    long startTimeNanos = FileMetadata.getCurrentTimeNanos();
+    int exitCode =
+        LocalNinja.runCommand(
+            List.of("/bin/sh", "-c", recipe.command()), buildDirectory, Map.of(), printLine);
+    if (exitCode != 0) {
       throw new IOException(
-          "the command that updates "
-              + edge.getName()
-              + " exited with code "
-              + process.exitValue());
+          "the command that updates " + edge.getName() + " exited with code " + exitCode);
+    }
+    Optional<List<String>> depfileInputs = readDepfile(graph, edge);
+    if (depfileInputs.isPresent()) {
+      new NinjaState(graph)
+          .recordExecutions(
+              List.of(new NinjaState.Execution(edge, depfileInputs.get())), startTimeNanos);
     }
   }
 }

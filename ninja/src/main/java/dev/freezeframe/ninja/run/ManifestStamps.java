@@ -50,7 +50,7 @@ final class ManifestStamps {
 
   /** Returns nothing for a generator, whose command may change as it may in Ninja. */
   static Optional<Digest> hashCommand(BuildEdge edge) {
-    if (edge.isPhony() || !edge.statement().expandVariable("generator").isEmpty()) {
+    if (edge.isPhony() || edge.isGenerator()) {
       return Optional.empty();
     }
     EdgeRecipe recipe = EdgeRecipe.expandRecipe(edge);

@@ -14,29 +14,33 @@ import dev.freezeframe.client.toolchain.ToolchainClient;
 import dev.freezeframe.client.toolchain.ToolchainPlanner;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.local.LocalEdges;
+import dev.freezeframe.ninja.local.LocalPlan;
+import dev.freezeframe.ninja.local.NinjaState;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.DyndepFiles;
 import dev.freezeframe.ninja.result.ConflictRecords;
 import dev.freezeframe.ninja.result.FinalFiles;
 import dev.freezeframe.ninja.result.HostDigestPrefetcher;
-import dev.freezeframe.ninja.result.NinjaLog;
 import dev.freezeframe.ninja.result.OutputPublisher;
-import dev.freezeframe.ninja.result.RepeatedPatches;
 import dev.freezeframe.ninja.result.ResultRecorder;
-import dev.freezeframe.ninja.result.SourceGuard;
+import dev.freezeframe.ninja.result.RunContext;
+import dev.freezeframe.ninja.result.RunPublication;
 import dev.freezeframe.ninja.result.StagedResult;
+import dev.freezeframe.ninja.result.StatefulEdges;
 import dev.freezeframe.ninja.result.SubmittedFiles;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.scan.OmittedSecrets;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.ninja.state.HistoryCheck;
+import dev.freezeframe.ninja.state.PublishedVersions;
 import dev.freezeframe.ninja.state.StateDirectory;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.BuildSummary;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.LocalEdge;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.PendingSubmission;
 import dev.freezeframe.workflow.InvalidWorkflowException;
@@ -52,7 +56,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -65,11 +68,16 @@ public final class NinjaBuild {
     RunStatus followRun(Consumer<RunStatus> progressListener);
   }
 
+  /** What a command that submits its own run has prepared. */
+  record Planning(RunPlanner planner, LocalPlan localPlan) {}
+
   private final StateDirectory stateDirectory;
   private final BuildGraph graph;
   private final BuildHistory history;
   private final FileDigests digests;
+  private final LocalEdges localEdges;
   private final Optional<RunPlanner> planner;
+  private final Optional<LocalPlan> localPlan;
   private final Consumer<String> printLine;
 
   /** The fields of the state that describe the last submission. */
@@ -77,6 +85,8 @@ public final class NinjaBuild {
 
   /** The run is that of an interrupted command, and may have read host files that differ now. */
   private boolean hasUnconfirmedRun;
+
+  private boolean hasDiscardedRun;
 
   /** See {@link MixedVersions#names}. */
   private Set<String> mixedNames = Set.of();
@@ -86,13 +96,16 @@ public final class NinjaBuild {
       BuildGraph graph,
       BuildHistory history,
       FileDigests digests,
-      Optional<RunPlanner> planner,
+      LocalEdges localEdges,
+      Optional<Planning> planning,
       Consumer<String> printLine) {
     this.stateDirectory = stateDirectory;
     this.graph = graph;
     this.history = history;
     this.digests = digests;
-    this.planner = planner;
+    this.localEdges = localEdges;
+    this.planner = planning.map(Planning::planner);
+    this.localPlan = planning.map(Planning::localPlan);
     this.printLine = printLine;
   }
 
@@ -100,6 +113,7 @@ public final class NinjaBuild {
       StateDirectory stateDirectory,
       BuildState state,
       BuildGraph graph,
+      LocalEdges localEdges,
       Consumer<String> printLine) {
     NinjaBuild build =
         new NinjaBuild(
@@ -107,6 +121,7 @@ public final class NinjaBuild {
             graph,
             new BuildHistory(state, stateDirectory),
             FileDigests.forSubmittedRun(state),
+            localEdges,
             Optional.empty(),
             printLine);
     build.submission = extractSubmission(state);
@@ -136,7 +151,7 @@ public final class NinjaBuild {
    */
   public Optional<PlannedRun> planRun(Supplier<Optional<FreezeframeClient>> findClient)
       throws IOException, InterruptedException {
-    return planner.orElseThrow().planRun(graph, findClient, printLine);
+    return planner.orElseThrow().planRun(graph, localPlan.orElseThrow(), findClient, printLine);
   }
 
   /** Submits a run that only {@code --attach} collects, and returns its status. */
@@ -263,6 +278,11 @@ public final class NinjaBuild {
     return hasUnconfirmedRun;
   }
 
+  /** Returns whether the collected run has found new local edges, and none of it was written. */
+  boolean hasDiscardedRun() {
+    return hasDiscardedRun;
+  }
+
   /**
    * Returns the programs and system files of which the collected run has used several versions. The
    * affected edges are outdated, and another run needs these as {@link BuildOptions#pinnedNames}.
@@ -288,7 +308,8 @@ public final class NinjaBuild {
       // The run has been deleted or its outputs are lost, so its edges execute again.
       return;
     }
-    NinjaBuild earlier = restoreBuild(stateDirectory, getEarlierState(), graph, printLine);
+    NinjaBuild earlier =
+        restoreBuild(stateDirectory, getEarlierState(), graph, localEdges, printLine);
     if (!downloader.getWorkspace().equals(getEarlierState().getWorkspace())) {
       return;
     }
@@ -298,16 +319,13 @@ public final class NinjaBuild {
     TreeView submittedFiles = earlier.createSubmittedView();
     MixedVersions mixed =
         earlier.findMixedVersions(client, downloader.listResults(), submittedFiles);
-    OutputPublisher publisher;
-    try {
-      publisher = earlier.createPublisher(client, run, downloader, mixed, submittedFiles);
-    } catch (RepeatedPatches.RefusedRunException _) {
-      // If this command runs the edges again, it reports that itself.
-      return;
-    }
-    if (!publisher.hasConflicts()) {
+    RunPublication publication =
+        earlier.createPublication(client, run, downloader, mixed, submittedFiles);
+    if (publication.getStatefulEdges().discardsRun()) {
+      localEdges.addEdges(publication.getStatefulEdges().listLocalEdges());
+    } else if (!publication.getPublisher().hasConflicts()) {
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
-      earlier.publishResults(publisher, downloader, mixed, submittedFiles, () -> {});
+      earlier.publishResults(publication, mixed, submittedFiles, () -> {});
     }
   }
 
@@ -335,15 +353,15 @@ public final class NinjaBuild {
     }
     MixedVersions mixed = findMixedVersions(client, downloader.listResults(), submittedFiles);
     mixedNames = mixed.names();
-    OutputPublisher publisher;
-    try {
-      publisher = createPublisher(client, run, downloader, mixed, submittedFiles);
-    } catch (RepeatedPatches.RefusedRunException e) {
-      submission = submission.toBuilder().clearPending().build();
-      saveState();
-      throw e;
+    RunPublication publication = createPublication(client, run, downloader, mixed, submittedFiles);
+    StatefulEdges stateful = publication.getStatefulEdges();
+    // An edge whose file was left out runs again, and must then find its other files unchanged.
+    if (stateful.discardsRun()
+        || (!stateful.listLocalEdges().isEmpty() && publication.getPublisher().hasConflicts())) {
+      discardRun(run, publication);
+      return status;
     }
-    publishResults(publisher, downloader, mixed, submittedFiles, hostDigests::awaitPrefetches);
+    publishResults(publication, mixed, submittedFiles, hostDigests::awaitPrefetches);
     checkManifestCurrent(status);
     if (status.state() == RunState.SUCCEEDED) {
       checkDyndepFiles(run, mixed.selectPublishableResults(downloader.listResults()));
@@ -376,6 +394,26 @@ public final class NinjaBuild {
                     staged.result().getTaskName(), staged.knownReads(), secrets)
                     .stream())
         .findFirst();
+  }
+
+  /** Throws unless this command can continue with another run. */
+  private void discardRun(String run, RunPublication publication) throws IOException {
+    submission = submission.toBuilder().clearPending().build();
+    saveState();
+    if (!publication.getStatefulEdges().discardsRun()) {
+      printLine.accept("No output of run " + run + " was written");
+      publication.getPublisher().checkConflicts();
+    }
+    List<LocalEdge> edges = publication.getStatefulEdges().listLocalEdges();
+    localEdges.addEdges(edges);
+    String message =
+        "No output of run %s was written, because these edges are left to ninja: %s"
+            .formatted(run, LocalEdges.describeEdges(edges));
+    if (planner.isEmpty()) {
+      throw new IOException(message + ". Repeat the build's own command");
+    }
+    printLine.accept(message);
+    hasDiscardedRun = true;
   }
 
   /** Throws for what the coordinator cannot find in the dyndep files that one task sees. */
@@ -452,8 +490,7 @@ public final class NinjaBuild {
     history.decodeSelections();
   }
 
-  /** Returns a publisher that has selected its changes. */
-  private OutputPublisher createPublisher(
+  private RunPublication createPublication(
       FreezeframeClient client,
       String run,
       ResultDownloader downloader,
@@ -466,12 +503,15 @@ public final class NinjaBuild {
             ? submittedFiles
             : new LocalFileView(
                 file -> digests.findDigest(file.path()).orElse(Digest.getDefaultInstance()));
+    PublishedVersions published =
+        new PublishedVersions(
+            stateDirectory.getPath(), run + " " + submission.getSubmissionTimeMs());
     OutputPublisher publisher =
         new OutputPublisher(
             submission.getWorkspace(),
             stateDirectory.getPath(),
-            graph.getLogFile(),
-            run + " " + submission.getSubmissionTimeMs(),
+            NinjaState.listLogFiles(graph),
+            published,
             new SubmittedFiles(view, new DownloadClient(client.getConnection()), run),
             digests,
             graph::isGenerated);
@@ -479,12 +519,22 @@ public final class NinjaBuild {
       publisher.assumeEarlierPublication();
     }
     List<StagedResult> results = mixed.selectPublishableResults(downloader.listResults());
-    SourceGuard guard =
-        new SourceGuard(graph, readFinalDyndepFiles(results), history, view, digests, results);
-    publisher.selectChanges(results, downloader.getSourceOverrides(), guard);
-    new RepeatedPatches(graph, history, view, guard, results)
-        .checkResults(publisher, stateDirectory.getPath());
-    return publisher;
+    LocalFileView localFiles = new LocalFileView(digests::getCurrentDigest);
+    boolean isGraphOfRun =
+        RunContext.hasManifest(graph, new BuildView(view, localFiles), localFiles);
+    return new RunPublication(
+        new RunContext(
+            graph,
+            readFinalDyndepFiles(results),
+            history,
+            localEdges,
+            view,
+            published,
+            isGraphOfRun),
+        stateDirectory.getPath(),
+        publisher,
+        results,
+        downloader.getSourceOverrides());
   }
 
   /** Call it before {@code results} are published, which moves their files. */
@@ -512,84 +562,60 @@ public final class NinjaBuild {
   }
 
   private void publishResults(
-      OutputPublisher publisher,
-      ResultDownloader downloader,
+      RunPublication publication,
       MixedVersions mixed,
       TreeView submittedFiles,
       Runnable awaitHostDigests)
       throws IOException {
-    List<StagedResult> results = mixed.selectPublishableResults(downloader.listResults());
-    List<FileEntry> sourceOverrides = downloader.getSourceOverrides();
-    DyndepFiles dyndepFiles = readFinalDyndepFiles(results);
-    Set<String> revertedPaths = publisher.listRevertedPaths();
-    Predicate<String> isIrregularRead = publisher.selectIrregularReads(history);
-
+    OutputPublisher publisher = publication.getPublisher();
+    List<LocalEdge> newLocalEdges = publication.getStatefulEdges().listLocalEdges();
     // The recording reads no file of the source and build directories.
     try (BackgroundTask<ByteString> historyState =
         new BackgroundTask<>(
             "result-recorder",
             () -> {
               awaitHostDigests.run();
-              recordResults(results, sourceOverrides, submittedFiles, dyndepFiles, revertedPaths);
+              recordResults(publication, submittedFiles);
               if (!mixed.reasonsByTask().isEmpty()) {
                 ConflictRecords.invalidateEdges(graph, history, mixed.reasonsByTask());
               }
               return history.serializeState();
             })) {
-      publishFiles(publisher, results, sourceOverrides);
-      publisher.markIrregularFiles(isIrregularRead);
+      publication.writeFiles(digests, submission.getSubmissionTimeMs(), printLine);
 
       long publicationTimeNanos = FileMetadata.getCurrentTimeNanos();
       // The next call serializes only the digests that the recording has added.
       var _ = digests.serializeState();
       ByteString serializedHistory = historyState.awaitValue();
-      if (publisher.hasOmittedChanges()) {
-        ConflictRecords.invalidateWriters(graph, history, results, publisher);
+      if (publisher.hasConflicts()) {
+        ConflictRecords.invalidateWriters(publication);
         serializedHistory = history.serializeState();
       }
       submission =
           submission.toBuilder().clearPending().setPublicationTimeNs(publicationTimeNanos).build();
       try (BackgroundTask<Optional<BuildSummary>> summary =
           new BackgroundTask<>(
-              "summary-builder", () -> planner.flatMap(present -> present.createSummary(graph)))) {
+              "summary-builder",
+              () ->
+                  planner
+                      .filter(_ -> newLocalEdges.isEmpty() && localPlan.orElseThrow().isEmpty())
+                      .flatMap(present -> present.createSummary(graph)))) {
         saveState(serializedHistory, digests.serializeState());
         if (summary.awaitValue().isPresent()) {
           stateDirectory.writeSummary(summary.awaitValue().orElseThrow());
         }
       }
     }
+    if (!newLocalEdges.isEmpty()) {
+      printLine.accept(
+          "Later builds leave these edges to ninja on this machine: "
+              + LocalEdges.describeEdges(newLocalEdges));
+    }
     publisher.reportWithheldFiles(printLine);
     publisher.checkConflicts();
   }
 
-  private void publishFiles(
-      OutputPublisher publisher, List<StagedResult> results, List<FileEntry> sourceOverrides)
-      throws IOException {
-    // The log is revised first, in case this process is killed, unless that would be a conflict.
-    NinjaLog log = new NinjaLog(graph);
-    boolean isLogAnOutput = log.isOutputOf(results);
-    if (!isLogAnOutput) {
-      log.invalidateOutputs(results);
-    }
-    publisher.writeChanges(submission.getSubmissionTimeMs());
-    if (isLogAnOutput) {
-      log.invalidateOutputs(results);
-    }
-    // The local file stays as it is, so the next build finds that it has changed.
-    sourceOverrides.forEach(
-        source -> digests.overrideDigest(resolvePath(source), source.getFile()));
-    results.parallelStream()
-        .flatMap(staged -> staged.result().getOutputsList().stream())
-        .filter(FileEntry::hasFile)
-        .forEach(output -> digests.confirmOutput(resolvePath(output), output));
-  }
-
-  private void recordResults(
-      List<StagedResult> results,
-      List<FileEntry> sourceOverrides,
-      TreeView submittedFiles,
-      DyndepFiles dyndepFiles,
-      Set<String> revertedPaths)
+  private void recordResults(RunPublication publication, TreeView submittedFiles)
       throws IOException {
     // The state of version 1 lacks the listings, and its runs have no observations.
     if (submission.getDirectoryBlobsCount() == 0) {
@@ -597,19 +623,11 @@ public final class NinjaBuild {
     }
     FinalFiles files =
         new FinalFiles(
-            graph.getBuildDirectory(),
+            graph,
             new BuildView(submittedFiles, new LocalFileView(digests)),
-            sourceOverrides,
-            results);
-    ResultRecorder recorder = new ResultRecorder(graph, dyndepFiles, history, files, revertedPaths);
-    Map<String, BuildHistory.NewRecord> records = recorder.createRecords(results);
-
-    history.removeRecords(recorder.listReplacedAbsentEdges(results, stateDirectory.getPath()));
-    history.updateRecords(records, graph);
-  }
-
-  private Path resolvePath(FileEntry entry) {
-    return graph.getBuildDirectory().resolve(entry.getPath());
+            publication.getSourceOverrides(),
+            publication.getResults());
+    history.updateRecords(new ResultRecorder(publication, files).createRecords(), graph);
   }
 
   private void saveState() throws IOException {

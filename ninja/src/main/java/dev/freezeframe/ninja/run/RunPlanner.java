@@ -5,15 +5,13 @@ import dev.freezeframe.action.TreeView;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.toolchain.ToolchainPlanner;
 import dev.freezeframe.ninja.BuildOptions;
+import dev.freezeframe.ninja.local.LocalPlan;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.plan.PlanBuilder;
 import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.plan.ScratchGlobs;
-import dev.freezeframe.ninja.plan.TouchTimes;
-import dev.freezeframe.ninja.plan.TouchedInputs;
-import dev.freezeframe.ninja.result.PartialNinjaBuilds;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.scan.SourceRoots;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
@@ -114,28 +112,31 @@ final class RunPlanner {
     return digests;
   }
 
+  /** Returns the edges that the targets need, each after its ancestors. */
+  List<BuildEdge> listNeededEdges(BuildGraph graph) throws IOException, InterruptedException {
+    List<String> targets = resolveTargets(graph, loadTests(graph));
+    return selectEdges(
+            graph, targets, HistoryCheck.assumeNoDifferences(history), _ -> true, _ -> false)
+        .getEdges();
+  }
+
   /** See {@link NinjaBuild#planRun}. */
   Optional<PlannedRun> planRun(
       BuildGraph graph,
+      LocalPlan localPlan,
       Supplier<Optional<FreezeframeClient>> findClient,
       Consumer<String> printLine)
       throws IOException, InterruptedException {
-    List<String> targets =
-        new ArrayList<>(
-            graph.resolveTargets(options.targets(), path -> history.findReader(path, graph)));
-    Optional<TestSuite> tests = Optional.empty();
-    if (options.testPattern().isPresent()) {
-      tests =
-          Optional.of(
-              MesonSuite.isMesonBuild(graph)
-                  ? new MesonSuite(graph, options)
-                  : new CTestSuite(graph, options));
-      targets.addAll(tests.get().listTargets());
-    }
+    boolean hasAdopted = adoptResults(graph);
+    Optional<TestSuite> tests = loadTests(graph);
+    List<String> targets = resolveTargets(graph, tests);
     if (localCheck.isPresent()
-        && selectEdges(graph, targets, localCheck.get(), _ -> true).listOutdatedEdges().isEmpty()) {
+        && !hasAdopted
+        && selectEdges(graph, targets, localCheck.get(), _ -> true, localPlan::containsEdge)
+            .listOutdatedEdges()
+            .isEmpty()) {
       saveNewDigests();
-      saveSummary(graph);
+      saveSummary(graph, localPlan);
       return Optional.empty();
     }
     SourceRoots roots = SourceRoots.selectRoots(graph, options.sourceDirectories());
@@ -143,12 +144,17 @@ final class RunPlanner {
     WorkspaceScanner.Scan scan = scanner.scanRoots(roots, graph);
     BuildView view = new BuildView(new TreeView(scan.roots(), scan.blobs()), localFiles);
     NeededEdges edges =
-        selectEdges(graph, targets, checkHistory(view, findClient), view::isHostPath);
+        selectEdges(
+            graph,
+            targets,
+            checkHistory(view, findClient),
+            view::isHostPath,
+            localPlan::containsEdge);
     List<BuildEdge> outdatedEdges = edges.listOutdatedEdges();
     if (tests.isEmpty()
         && outdatedEdges.isEmpty()
         && !options.modes().contains(BuildOptions.Mode.REVISION)) {
-      saveSummary(graph);
+      saveSummary(graph, localPlan);
       return Optional.empty();
     }
     if (options.modes().contains(BuildOptions.Mode.EXPLAIN)) {
@@ -167,7 +173,8 @@ final class RunPlanner {
         BuildWorkspace.newBuilder()
             .setBuildDirectory(graph.getBuildDirectory().toString())
             .addAllRoots(scan.roots())
-            .addAllManifestInputs(ManifestRegenerator.listManifestInputs(graph))
+            .addAllManifestInputs(
+                ManifestRegenerator.listClientInputs(graph, localPlan.listEarlySources()))
             .setHasWaitingClient(!options.modes().contains(BuildOptions.Mode.DETACHED))
             .addAllScratchGlobs(ScratchGlobs.listGlobs(tests.isPresent()))
             .build();
@@ -189,7 +196,7 @@ final class RunPlanner {
     SummaryBuilder builder = new SummaryBuilder(graph, history, digests);
     try {
       if (builder.observeManifest(stateDirectory, manifestLoadTime)
-          && builder.observeTargets(options.targets(), recipes, stateDirectory)) {
+          && builder.observeTargets(options.targets(), recipes)) {
         return Optional.of(builder.buildSummary(summaryKey));
       }
     } catch (IOException | InvalidWorkflowException _) {
@@ -201,10 +208,46 @@ final class RunPlanner {
   }
 
   /** The next command must still look for the run of an interrupted one. */
-  private void saveSummary(BuildGraph graph) throws IOException {
-    if (!state.hasPending() && !options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
+  private void saveSummary(BuildGraph graph, LocalPlan localPlan) throws IOException {
+    if (!state.hasPending()
+        && localPlan.isEmpty()
+        && !options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
       stateDirectory.writeSummary(createSummary(graph).orElse(BuildSummary.getDefaultInstance()));
     }
+  }
+
+  private Optional<TestSuite> loadTests(BuildGraph graph) throws IOException, InterruptedException {
+    if (options.testPattern().isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        MesonSuite.isMesonBuild(graph)
+            ? new MesonSuite(graph, options)
+            : new CTestSuite(graph, options));
+  }
+
+  private List<String> resolveTargets(BuildGraph graph, Optional<TestSuite> tests) {
+    List<String> targets =
+        new ArrayList<>(
+            graph.resolveTargets(options.targets(), path -> history.findReader(path, graph)));
+    tests.ifPresent(suite -> targets.addAll(suite.listTargets()));
+    return targets;
+  }
+
+  /** Returns whether the history has changed. {@code ninja} has used no {@code --env} or labels. */
+  private boolean adoptResults(BuildGraph graph) throws IOException {
+    if (options.rebuild()
+        || !System.getenv().entrySet().containsAll(options.environment().entrySet())
+        || !options.labels().isEmpty()
+        || !new AdoptedResults(graph, localFiles, recipes).adoptResults(history)) {
+      return false;
+    }
+    if (!options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
+      BuildState.Builder kept = state.toBuilder().clearFormatVersion().clearEdges().clearTables();
+      kept.getWorkspaceBuilder().setBuildDirectory(graph.getBuildDirectory().toString());
+      stateDirectory.writeState(List.of(kept.build().toByteString(), history.serializeState()));
+    }
+    return true;
   }
 
   /** Where this machine has another host file than a task has read, the workers decide. */
@@ -223,18 +266,14 @@ final class RunPlanner {
   }
 
   private NeededEdges selectEdges(
-      BuildGraph graph, List<String> targets, HistoryCheck check, Predicate<String> isHostPath) {
+      BuildGraph graph,
+      List<String> targets,
+      HistoryCheck check,
+      Predicate<String> isHostPath,
+      Predicate<BuildEdge> isLocal) {
     hashRecipes(graph);
     return new NeededEdges(
-        graph,
-        history,
-        check,
-        isHostPath,
-        recipes,
-        new TouchedInputs(new TouchTimes(graph, history), stateDirectory.getPath(), localFiles),
-        PartialNinjaBuilds.explainUnpatchedEdges(graph, history),
-        options.rebuild(),
-        targets);
+        graph, history, check, isHostPath, recipes, isLocal, options.rebuild(), targets);
   }
 
   private CompletableFuture<WorkflowPlan.Builder> startPlan(

@@ -21,8 +21,10 @@ public final class RunReviser {
    * How a run has ended, and its last plan.
    *
    * @param mixedNames as in {@link NinjaBuild#getMixedNames}
+   * @param isDiscarded nothing was written, because further edges are left to {@code ninja}
    */
-  public record Outcome(RunStatus status, PlannedRun plan, Set<String> mixedNames) {}
+  public record Outcome(
+      RunStatus status, PlannedRun plan, Set<String> mixedNames, boolean isDiscarded) {}
 
   /** Abandons the downloads of the old plan. */
   private static final class OutdatedPlanException extends RuntimeException {
@@ -77,7 +79,7 @@ public final class RunReviser {
                   return last;
                 });
 
-        return new Outcome(status, plan, build.getMixedNames());
+        return new Outcome(status, plan, build.getMixedNames(), build.hasDiscardedRun());
       } catch (OutdatedPlanException _) {
         revisePlanWithRescans(client, client.getStatus(run));
       }

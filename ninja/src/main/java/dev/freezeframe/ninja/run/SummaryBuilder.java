@@ -7,9 +7,6 @@ import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.plan.RecipeHashes;
-import dev.freezeframe.ninja.plan.TouchTimes;
-import dev.freezeframe.ninja.plan.TouchedInputs;
-import dev.freezeframe.ninja.result.PartialNinjaBuilds;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.BuildSummaries;
 import dev.freezeframe.ninja.state.FileDigests;
@@ -73,8 +70,7 @@ final class SummaryBuilder {
   }
 
   /** Returns whether the targets are up to date wherever the history is valid. */
-  boolean observeTargets(List<String> targets, RecipeHashes recipes, StateDirectory stateDirectory)
-      throws IOException {
+  boolean observeTargets(List<String> targets, RecipeHashes recipes) throws IOException {
     // The meaning of "FILE^" can depend on symbolic links that no edge has observed.
     if (targets.stream().anyMatch(target -> target.endsWith("^"))) {
       return false;
@@ -82,7 +78,7 @@ final class SummaryBuilder {
     for (String path : graph.listDyndepFiles()) {
       observePath(path, Observation.Kind.ENTRY);
     }
-    TouchTimes touchTimes = new TouchTimes(graph, history);
+
     NeededEdges edges =
         new NeededEdges(
             graph,
@@ -90,8 +86,7 @@ final class SummaryBuilder {
             HistoryCheck.assumeNoDifferences(history),
             _ -> true,
             recipes,
-            new TouchedInputs(touchTimes, stateDirectory.getPath(), localFiles),
-            PartialNinjaBuilds.explainUnpatchedEdges(graph, history),
+            /* isLocal= */ _ -> false,
             /* rebuild= */ false,
             graph.resolveTargets(targets));
     if (!edges.listOutdatedEdges().isEmpty()) {
@@ -103,12 +98,9 @@ final class SummaryBuilder {
         return false;
       }
     }
-    List<BuildEdge> sourceWriters = new ArrayList<>();
+
     List<String> namesWithoutSubstitutes = new ArrayList<>();
     for (BuildEdge edge : edges.getEdges().stream().filter(edges::hasCommand).toList()) {
-      if (history.findRecord(edge.getName()).orElseThrow().getSourceTreeOutputsCount() > 0) {
-        sourceWriters.add(edge);
-      }
       Map<Observation, Observation> substitutes = edges.findSubstitutes(edge);
       if (substitutes.isEmpty()) {
         namesWithoutSubstitutes.add(edge.getName());
@@ -116,18 +108,6 @@ final class SummaryBuilder {
         history
             .listObservations(history.findRecord(edge.getName()).orElseThrow())
             .forEach(recorded -> observations.add(substitutes.getOrDefault(recorded, recorded)));
-      }
-    }
-    if (sourceWriters.stream()
-        .anyMatch(
-            edge ->
-                history.findRecord(edge.getName()).orElseThrow().getPatchedSourcesCount() > 0)) {
-      observePath(graph.getLogFile().toString(), Observation.Kind.ENTRY);
-    }
-    for (String source : touchTimes.listSources(sourceWriters)) {
-      observePath(source, Observation.Kind.ENTRY, Observation.Kind.TIMESTAMP);
-      if (observations.getLast().getType() == Observation.Type.DIRECTORY) {
-        return false;
       }
     }
     observations.addAll(history.collectObservations(namesWithoutSubstitutes));

@@ -119,8 +119,7 @@ public final class BuildHistory {
     }
     return graph.getEdges().stream()
         .filter(edge -> !edge.outputs().contains(path) && hasRead(edge, realPath))
-        .min(
-            Comparator.comparing(edge -> edge.statement().expandPathVariable("depfile").isEmpty()));
+        .min(Comparator.comparing(edge -> !edge.hasDepfile()));
   }
 
   private boolean hasRead(BuildEdge edge, String realPath) {
@@ -149,11 +148,6 @@ public final class BuildHistory {
   public void updateRecords(Map<String, NewRecord> newRecords, BuildGraph graph)
       throws IOException {
     records.keySet().removeIf(name -> isObsolete(name, graph) || newRecords.containsKey(name));
-    records.replaceAll(
-        (name, record) ->
-            record.getRewrittenSourcesCount() > 0 && !graph.isGenerated(name)
-                ? record.toBuilder().setWasAbsent(true).build()
-                : record);
     SortedMap<String, NewRecord> reusable = new TreeMap<>();
     newRecords.forEach(
         (name, added) -> {
@@ -171,16 +165,6 @@ public final class BuildHistory {
     tables.keySet().retainAll(namesByTable.keySet());
     usages.keySet().retainAll(namesByTable.keySet());
     namesByTable.forEach(this::updateUsage);
-  }
-
-  /** Returns the names of the recorded edges that {@code graph} lacks. */
-  public List<String> listAbsentEdges(BuildGraph graph) {
-    return records.keySet().stream().filter(name -> !graph.isGenerated(name)).toList();
-  }
-
-  /** Call {@link #updateRecords} afterwards, which releases their tables. */
-  public void removeRecords(Set<String> edgeNames) {
-    records.keySet().removeAll(edgeNames);
   }
 
   /**

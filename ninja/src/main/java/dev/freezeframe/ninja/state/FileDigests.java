@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.action.DigestSource;
 import dev.freezeframe.files.Digests;
-import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.ScannedBlobs;
 import dev.freezeframe.protocol.BuildState;
@@ -18,7 +17,6 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,8 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -38,18 +34,11 @@ public final class FileDigests implements DigestSource {
   /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
   private static final byte PACK_KEY_VERSION = 4;
 
-  /** The ZIP format has no earlier year. */
-  private static final long BACKDATED_TIME_NANOS =
-      TimeUnit.SECONDS.toNanos(Instant.parse("1980-01-02T00:00:00Z").getEpochSecond());
-
   private static final long BOOT_HASH = readBootHash();
 
   private final BuildState previous;
   private final Map<String, HashedFile> files;
   private final Map<String, Digest> packs;
-
-  /** The latest {@code advanced_time_ns} in {@code previous}, or 0. */
-  private final long lastAdvancedTimeNanos;
 
   private final Map<String, HashedFile> serializedFiles = new HashMap<>();
   private ByteString serializedState = ByteString.EMPTY;
@@ -59,11 +48,6 @@ public final class FileDigests implements DigestSource {
 
   private FileDigests(BuildState previous, BuildState current) {
     this.previous = previous;
-    this.lastAdvancedTimeNanos =
-        previous.getFilesMap().values().stream()
-            .mapToLong(HashedFile::getAdvancedTimeNs)
-            .max()
-            .orElse(0);
     this.files = new ConcurrentHashMap<>(current.getFilesMap());
     this.packs = new ConcurrentHashMap<>(current.getPacksMap());
   }
@@ -105,15 +89,8 @@ public final class FileDigests implements DigestSource {
 
   /** Returns the first digest of the file in this run, which is usually {@code digest}. */
   public Digest recordDigest(FileStatus file, Digest digest) {
-    HashedFile seen =
-        previous.getFilesOrDefault(file.path().toString(), HashedFile.getDefaultInstance());
-    boolean isUnwritten =
-        seen.getDigest().equals(digest)
-            && (isReplaced(seen) || seen.getModifiedTimeNs() == file.modifiedTimeNanos());
     HashedFile hashed =
         describeFile(file, digest, file.isStableSince(startTime))
-            .setAdvancedTimeNs(seen.getDigest().equals(digest) ? seen.getAdvancedTimeNs() : 0)
-            .setBackdatedTimeNs(isUnwritten ? seen.getBackdatedTimeNs() : 0)
             .setMinModifiedTimeNs(selectMinModifiedTime(file, digest))
             .build();
     HashedFile first = files.putIfAbsent(file.path().toString(), hashed);
@@ -139,14 +116,6 @@ public final class FileDigests implements DigestSource {
     files.put(file.toString(), HashedFile.newBuilder().setDigest(digest).build());
   }
 
-  /** Records that a restart has replaced the file for the tasks, and not on this machine. */
-  public void overrideDigest(Path file, Digest digest) {
-    long timeNanos = getHashedFile(file.toString()).getModifiedTimeNs();
-    files.put(
-        file.toString(),
-        HashedFile.newBuilder().setDigest(digest).setModifiedTimeNs(timeNanos).build());
-  }
-
   /**
    * Caches the digest of {@code file} for the next build, if it is still the published {@code
    * output}.
@@ -165,65 +134,6 @@ public final class FileDigests implements DigestSource {
     } catch (IOException _) {
       // A later task has deleted the file.
     }
-  }
-
-  /**
-   * Sets {@code advanced_time_ns} to the present for the files that pass {@code isSelected}. Their
-   * times keep their order, so an outdated file among them stays outdated.
-   */
-  public void advanceTimes(Predicate<String> isSelected) {
-    assignOrderedTimes(
-        isSelected,
-        FileMetadata.getCurrentTimeNanos() - files.size(),
-        HashedFile.Builder::setAdvancedTimeNs);
-  }
-
-  /** Like {@link #advanceTimes}, but sets {@code backdated_time_ns}. */
-  public void backdateTimes(Predicate<String> isSelected) {
-    assignOrderedTimes(isSelected, BACKDATED_TIME_NANOS, HashedFile.Builder::setBackdatedTimeNs);
-  }
-
-  private void assignOrderedTimes(
-      Predicate<String> isSelected,
-      long firstTimeNanos,
-      ObjLongConsumer<HashedFile.Builder> setTime) {
-    Map<String, HashedFile> selected = new HashMap<>(files);
-    selected.keySet().removeIf(isSelected.negate());
-    long[] times =
-        selected.values().stream()
-            .mapToLong(FileDigests::getVisibleTimeNanos)
-            .sorted()
-            .distinct()
-            .toArray();
-    selected.forEach(
-        (path, hashed) -> {
-          HashedFile.Builder changed = hashed.toBuilder();
-          setTime.accept(
-              changed, firstTimeNanos + Arrays.binarySearch(times, getVisibleTimeNanos(hashed)));
-          files.put(path, changed.build());
-        });
-  }
-
-  private static long getVisibleTimeNanos(HashedFile hashed) {
-    return isReplaced(hashed) ? Long.MAX_VALUE : adjustTime(hashed, hashed.getModifiedTimeNs());
-  }
-
-  private static long adjustTime(HashedFile hashed, long modifiedTimeNanos) {
-    long timeNanos =
-        hashed.getBackdatedTimeNs() == 0 ? modifiedTimeNanos : hashed.getBackdatedTimeNs();
-    long minTimeNanos = Math.max(hashed.getMinModifiedTimeNs(), hashed.getAdvancedTimeNs());
-    return minTimeNanos == 0 ? timeNanos : Math.max(minTimeNanos, timeNanos);
-  }
-
-  /** Returns whether {@code hashed} is from {@link #replaceDigest} or {@link #overrideDigest}. */
-  private static boolean isReplaced(HashedFile hashed) {
-    return hashed.getInode() == 0;
-  }
-
-  /** Returns whether the time of the submitted {@code entry} is one of {@link #advanceTimes}. */
-  public boolean hasAdvancedTime(FileEntry entry) {
-    long timeNanos = getHashedFile(entry.getPath()).getAdvancedTimeNs();
-    return timeNanos != 0 && timeNanos == entry.getModifiedTimeNs();
   }
 
   /**
@@ -249,7 +159,10 @@ public final class FileDigests implements DigestSource {
 
   /** Returns the modification time that tasks see. The digest of {@code file} must be known. */
   public long getSubmittedTimeNanos(FileStatus file) {
-    return adjustTime(requireNonNull(files.get(file.path().toString())), file.modifiedTimeNanos());
+    long minTimeNanos = requireNonNull(files.get(file.path().toString())).getMinModifiedTimeNs();
+    return minTimeNanos == 0
+        ? file.modifiedTimeNanos()
+        : Math.max(minTimeNanos, file.modifiedTimeNanos());
   }
 
   /**
@@ -298,27 +211,19 @@ public final class FileDigests implements DigestSource {
   }
 
   /**
-   * A file that was edited or created during the last run, or that a restart replaced, is older
-   * than the outputs that were made without this version. A nested {@code make} would keep those.
-   * It would also keep an output with an advanced time, so a newer version follows those times.
+   * A file that was edited or created during the last run is older than the outputs that were made
+   * without this version. A nested {@code make} would keep those.
    */
   private long selectMinModifiedTime(FileStatus file, Digest digest) {
     HashedFile seen =
         previous.getFilesOrDefault(file.path().toString(), HashedFile.getDefaultInstance());
-    // A version that is older than the one it replaces may be a restored output.
-    long followingTimeNanos =
-        seen.getModifiedTimeNs() < file.modifiedTimeNanos()
-                && file.modifiedTimeNanos() <= lastAdvancedTimeNanos
-            ? lastAdvancedTimeNanos + 1
-            : 0;
     if (seen.getDigest().equals(digest)) {
-      // The unchanged files of a newer archive must not become older than its changed ones.
-      return Math.max(seen.getMinModifiedTimeNs(), isReplaced(seen) ? 0 : followingTimeNanos);
+      return seen.getMinModifiedTimeNs();
     }
     return file.changeTimeNanos() <= previous.getPublicationTimeNs()
             || file.modifiedTimeNanos() == seen.getModifiedTimeNs()
         ? previous.getPublicationTimeNs()
-        : followingTimeNanos;
+        : 0;
   }
 
   private static HashedFile.Builder describeFile(FileStatus file, Digest digest, boolean stable) {

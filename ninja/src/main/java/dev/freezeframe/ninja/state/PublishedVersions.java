@@ -35,6 +35,7 @@ public final class PublishedVersions {
     PublicationRecord record = readRecord(recordFile);
     this.hasRecordOfRun = record.getRunKey().equals(runKey);
     record.getEarlierVersionsList().forEach(entry -> earlierVersions.put(entry.getPath(), entry));
+
     Set<String> edited = Set.copyOf(record.getEditedPathsList());
     for (FileEntry entry : record.getRunVersionsList()) {
       if (hasRecordOfRun) {
@@ -63,10 +64,6 @@ public final class PublishedVersions {
     return runVersions.keySet();
   }
 
-  public Set<String> listEarlierPaths() {
-    return earlierVersions.keySet();
-  }
-
   public List<FileEntry> listRunVersions(String path) {
     return runVersions.getOrDefault(path, List.of());
   }
@@ -78,13 +75,11 @@ public final class PublishedVersions {
         .toList();
   }
 
-  /** The versions of {@code editedPaths} have been derived from edits, and stay the user's. */
-  public void saveVersions(List<FileEntry> added, Set<String> editedPaths) throws IOException {
+  public void saveVersions(List<FileEntry> added) throws IOException {
     added.forEach(this::addRunVersion);
     PublicationRecord record =
         PublicationRecord.newBuilder()
             .setRunKey(runKey)
-            .addAllEditedPaths(editedPaths)
             .addAllRunVersions(runVersions.values().stream().flatMap(List::stream).toList())
             .addAllEarlierVersions(
                 earlierVersions.values().parallelStream()

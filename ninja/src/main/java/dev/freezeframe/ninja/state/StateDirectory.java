@@ -15,6 +15,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -27,7 +28,11 @@ import java.util.Set;
 
 /** The directory in which a build directory keeps its state. It is locked until it is closed. */
 public final class StateDirectory implements BlobSource, Closeable {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+
+  /** It ends the file, so that a truncated one has no version. */
+  private static final ByteString VERSION_FIELD =
+      BuildState.newBuilder().setFormatVersion(FORMAT_VERSION).build().toByteString();
 
   /** Of an earlier version only the digests of files are used, since its records can be wrong. */
   private static final int OLDEST_FORMAT_VERSION = 1;
@@ -58,6 +63,14 @@ public final class StateDirectory implements BlobSource, Closeable {
    * empty, which costs one full build.
    */
   public BuildState readState() throws IOException {
+    BuildState state = readStoredState();
+    return state.getFormatVersion() == FORMAT_VERSION
+        ? state
+        : state.toBuilder().clearEdges().clearTables().clearPending().build();
+  }
+
+  /** Like {@link #readState}, but keeps the records of an earlier version. */
+  public BuildState readStoredState() throws IOException {
     try {
       BuildState state = BuildState.parseFrom(Files.readAllBytes(path.resolve("state")));
       int version = state.getFormatVersion();
@@ -67,11 +80,19 @@ public final class StateDirectory implements BlobSource, Closeable {
           || !state.getWorkspace().getBuildDirectory().equals(path.resolveSibling("").toString())) {
         return BuildState.getDefaultInstance();
       }
-      return version == FORMAT_VERSION
-          ? state
-          : state.toBuilder().clearEdges().clearTables().clearPending().build();
+      return state;
     } catch (NoSuchFileException | InvalidProtocolBufferException _) {
       return BuildState.getDefaultInstance();
+    }
+  }
+
+  /** Returns whether there is a state that another release has written, or a truncated one. */
+  public boolean hasForeignState() throws IOException {
+    try (FileChannel state = FileChannel.open(path.resolve("state"))) {
+      state.position(Math.max(0, state.size() - VERSION_FIELD.size()));
+      return !ByteString.readFrom(Channels.newInputStream(state)).equals(VERSION_FIELD);
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 
@@ -85,8 +106,7 @@ public final class StateDirectory implements BlobSource, Closeable {
     try (OutputStream output =
         new BufferedOutputStream(Files.newOutputStream(temporaryFile), Digests.CHUNK_BYTES)) {
       ByteString.copyFrom(parts).writeTo(output);
-      // Last, so that a truncated file has no version.
-      BuildState.newBuilder().setFormatVersion(FORMAT_VERSION).build().writeTo(output);
+      VERSION_FIELD.writeTo(output);
     }
     Files.move(temporaryFile, path.resolve("state"), StandardCopyOption.ATOMIC_MOVE);
   }

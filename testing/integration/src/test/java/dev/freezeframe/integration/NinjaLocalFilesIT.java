@@ -61,7 +61,8 @@ class NinjaLocalFilesIT {
     assertThat(project.runNinja("--attach", run.id()).expectExitCode(1).stderr())
         .contains(project.directory().resolve("item").toString());
     assertThat(project.runScript(DESCRIBE_PATH)).isEqualTo(expected);
-    assertThat(project.resolveOutput("stamp")).exists();
+    // An edge that deletes a file of the user is written as a whole, or not at all.
+    assertThat(Files.exists(project.resolveOutput("stamp"))).isEqualTo(!command.startsWith("rm "));
   }
 
   @Test
@@ -168,9 +169,8 @@ class NinjaLocalFilesIT {
     project.buildTargets();
     project.runScript("echo fix >> library/a");
 
-    assertThat(project.runNinja().expectExitCode(1).stderr()).contains(source.toString());
-
-    assertThat(project.buildTargets()).containsExactly("product");
+    project.expectSourcesOfNinja();
+    assertThat(source).hasContent("first\nfix");
     assertThat(project.resolveOutput("product")).hasContent("first\nfix");
   }
 

@@ -65,7 +65,7 @@ class NinjaNestedBuildsIT {
     TestRun run = project.submitPaused();
     run.runJson("restart", "stamp", "--env", "SUFFIX=-experiment");
     project.resumeAndAttach(run);
-    assertThat(project.resolveOutput("object")).hasContent("local-experiment");
+    assertThat(project.resolveWithheldOutput("object")).hasContent("local-experiment");
 
     project.buildTargets();
 
@@ -77,7 +77,7 @@ class NinjaNestedBuildsIT {
   @CsvSource({"first, true", "stamp, cp ../source object"})
   void nextBuildUndoesAnEditThroughExec(String task, String command) {
     executeAfterTask(task, "echo experiment > ../source; " + command);
-    assertThat(project.resolveOutput("object")).hasContent("experiment");
+    assertThat(project.resolveWithheldOutput("object")).hasContent("experiment");
 
     project.buildTargets();
 
@@ -152,7 +152,6 @@ class NinjaNestedBuildsIT {
   }
 
   @Test
-  @KnownIssue("plain-ninja-keeps-overridden-nested-output")
   void localBuildUndoesAReplacedSource() throws IOException {
     TestRun run = project.submitPaused();
     Path replacement = project.writeFile("replacement", "experiment");
@@ -170,7 +169,7 @@ class NinjaNestedBuildsIT {
     TestRun run = project.submitPaused();
     run.runJson("restart", "object", "--env", "SUFFIX=-experiment");
     project.resumeAndAttach(run);
-    assertThat(project.resolveOutput("object")).hasContent("local-experiment");
+    assertThat(project.resolveWithheldOutput("object")).hasContent("local-experiment");
 
     project.buildTargets();
 
@@ -191,7 +190,8 @@ class NinjaNestedBuildsIT {
     run.runJson("restart", "product", "--env", "NAME=value");
     project.writeFile("replacement", "edited");
     project.resumeAndAttach(run);
-    project.runScript("mv replacement source");
+    project.runScript(
+        "mv replacement source; until [ source -nt build/library ]; do touch source; done");
 
     project.buildTargets();
 
@@ -232,7 +232,6 @@ class NinjaNestedBuildsIT {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownIssue("unobserved-single-output-make-keeps-override")
   void nextBuildUndoesAFailedOverrideOfASingleOutput(boolean isIncremental) throws IOException {
     checkFailedOverrideIsUndone(isIncremental, "");
   }
@@ -256,7 +255,7 @@ class NinjaNestedBuildsIT {
     run.runJson("restart", "stamp", "--env", "SUFFIX=-experiment");
     run.resumeThroughApi();
     project.runNinja("--attach", run.id()).expectExitCode(1);
-    assertThat(project.resolveOutput("object")).hasContent("local-experiment");
+    assertThat(project.resolveWithheldOutput("object")).hasContent("local-experiment");
 
     project.buildTargets();
 
@@ -273,7 +272,7 @@ class NinjaNestedBuildsIT {
           c = test object -nt extracted || cp extracted object; touch stamp
         """);
     executeAfterTask("stamp", "echo experiment > extracted; cp extracted object");
-    assertThat(project.resolveOutput("object")).hasContent("experiment");
+    assertThat(project.resolveWithheldOutput("object")).hasContent("experiment");
     project.runScript("rm build/first");
 
     project.buildTargets();
@@ -282,7 +281,6 @@ class NinjaNestedBuildsIT {
   }
 
   @Test
-  @KnownIssue("overridden-object-survives-new-extraction")
   void nextBuildUndoesAnIncrementalOverrideIfTheSourceIsExtractedAgain() throws IOException {
     project.writeManifest(
         """
@@ -361,7 +359,6 @@ class NinjaNestedBuildsIT {
   }
 
   @Test
-  @KnownIssue("unobserved-single-output-make-keeps-override")
   void nextBuildUndoesAnEditOfASingleOutputThroughExec() throws IOException {
     project.writeManifest("build object: sh ../source\n  c = %s\n".formatted(NESTED_BUILD));
     executeAfterTask("object", "echo experiment > object");

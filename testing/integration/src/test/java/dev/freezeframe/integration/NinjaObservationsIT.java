@@ -46,7 +46,8 @@ class NinjaObservationsIT {
     assertThat(project.buildTargets()).isEmpty();
 
     project.writeFile("source", "2");
-    assertThat(project.buildTargets()).containsExactly("last");
+    assertThat(project.runNinja().expectSuccess().stderr()).contains("Leaving last to ninja");
+    assertThat(project.resolveOutput("later")).hasContent("first\n12");
     assertThat(project.buildTargets()).isEmpty();
   }
 
@@ -158,7 +159,7 @@ class NinjaObservationsIT {
     Path replacement = Files.writeString(cluster.createDirectory("fix").resolve("f"), "override");
     run.runJson("restart", "stamp", "--source", "source=" + replacement);
     project.resumeAndAttach(run);
-    assertThat(project.resolveOutput("nested")).hasContent("override");
+    assertThat(project.resolveWithheldOutput("nested")).hasContent("override");
 
     project.buildTargets();
 

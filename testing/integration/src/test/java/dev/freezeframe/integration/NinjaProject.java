@@ -1,5 +1,6 @@
 package dev.freezeframe.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -82,6 +83,11 @@ record NinjaProject(TestCluster cluster, Path directory) {
     return getBuildDirectory().resolve(path);
   }
 
+  /** Returns where a task with a debugging change has left a file that was not published. */
+  Path resolveWithheldOutput(String path) {
+    return resolveOutput(".freezeframe-ninja/withheld").resolve(path);
+  }
+
   Path writeFile(String path, String content) throws IOException {
     Path file = directory.resolve(path);
     Files.createDirectories(file.resolveSibling(""));
@@ -123,6 +129,18 @@ record NinjaProject(TestCluster cluster, Path directory) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Builds, and expects a local edge and the sources that {@code ninja} leaves in a copy. */
+  void expectSourcesOfNinja(Object... arguments) {
+    assumeInstalled("ninja");
+    NinjaProject reference = new NinjaProject(cluster);
+    runScript("cp -a . %1$s && ninja -C %1$s/build".formatted(reference.directory()));
+
+    assertThat(runNinja(arguments).expectSuccess().stderr())
+        .contains("to ninja on this machine, because it");
+
+    runScript("diff -r -x build -x .git . %s >&2".formatted(reference.directory()));
   }
 
   TestRun submitPaused() {

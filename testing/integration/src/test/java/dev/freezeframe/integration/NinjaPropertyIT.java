@@ -102,7 +102,7 @@ class NinjaPropertyIT {
             "--source",
             project.directory().resolve(source) + "=" + replacement);
         project.resumeAndAttach(run);
-        expectOutputsOf(fixed);
+        expectOutputsOf(fixed, copyWithWithheldFiles());
         project.buildTargets();
       }
       case KILL_WORKER -> {
@@ -135,9 +135,22 @@ class NinjaPropertyIT {
     return copy;
   }
 
+  private NinjaProject copyWithWithheldFiles() {
+    NinjaProject copy = new NinjaProject(cluster);
+    String withheld = "build/.freezeframe-ninja/withheld";
+    project.runScript(
+        "cp -a build %1$s && { test ! -d %2$s || cp -a %2$s/. %1$s/build; }"
+            .formatted(ShellQuoting.quoteWord(copy.directory().toString()), withheld));
+    return copy;
+  }
+
   private void expectOutputsOf(NinjaProject reference) {
+    expectOutputsOf(reference, project);
+  }
+
+  private void expectOutputsOf(NinjaProject reference, NinjaProject actual) {
     reference.runScript("ninja -C build");
-    assertThat(project.runScript(LIST_OUTPUTS))
+    assertThat(actual.runScript(LIST_OUTPUTS))
         .as("the outputs after %s", events)
         .isEqualTo(reference.runScript(LIST_OUTPUTS));
   }

@@ -180,7 +180,10 @@ class NinjaRecordsIT {
 
     project.runNinja("--attach", run.id()).expectSuccess();
 
-    assertThat(project.resolveOutput(".ninja_log")).hasContent("1\t2\t3\tstamp\t0");
+    assertThat(project.resolveOutput(".ninja_log"))
+        .content()
+        .startsWith("# ninja log")
+        .containsOnlyOnce("stamp");
   }
 
   @ParameterizedTest
@@ -361,12 +364,12 @@ class NinjaRecordsIT {
 
   @ParameterizedTest
   @CsvSource({
-    "cp ../source ../dist/app, 2",
-    "cat ../source >> ../dist/app, 12",
-    "test -e ../dist/app || cp ../source ../dist/app, 1"
+    "cp ../source ../dist/app, 2, app",
+    "cat ../source >> ../dist/app, 12, app unrelated",
+    "test -e ../dist/app || cp ../source ../dist/app, 1, app unrelated"
   })
-  void edgeFindsItsEarlierOutputBesideTheUploadedPaths(String command, String expectedContent)
-      throws IOException {
+  void edgeFindsItsEarlierOutputBesideTheUploadedPaths(
+      String command, String expectedContent, String expectedListing) throws IOException {
     project.runScript("rm -rf .git");
     project.writeFile("source", "1");
     project.writeFile("dist/unrelated", "");
@@ -379,7 +382,8 @@ class NinjaRecordsIT {
     project.buildTargets();
 
     assertThat(project.directory().resolve("dist/app")).hasContent(expectedContent);
-    assertThat(project.resolveOutput("stamp")).hasContent("app");
+    // Only a local edge sees the files that are not uploaded.
+    assertThat(project.resolveOutput("stamp")).hasContent(expectedListing.replace(' ', '\n'));
   }
 
   @Test

@@ -2,10 +2,7 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
-import dev.freezeframe.protocol.BuildState;
-import dev.freezeframe.protocol.EdgeRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,15 +39,14 @@ class NinjaSourceEditsIT {
   }
 
   @Test
-  void editIsKeptAndNamedUntilItIsMovedAway() throws IOException {
+  void editIsKeptUntilItIsMovedAway() throws IOException {
     project.writeFile("undeclared", "1");
     project.writeManifest("build stamp: sh\n  c = cp ../undeclared ../generated && touch stamp\n");
     project.buildTargets();
     Path generated = project.writeFile("generated", "edited");
     project.writeFile("undeclared", "2");
 
-    expectConflict(generated);
-    expectConflict(generated);
+    expectFileIsKept(generated);
 
     assertThat(generated).hasContent("edited");
     Files.delete(generated);
@@ -69,25 +65,23 @@ class NinjaSourceEditsIT {
           c = cat ../library/* > product
         """);
     project.buildTargets();
-    Path edited = project.writeFile("library/a", "edited\n");
-    Path added = project.writeFile("library/b", "added\n");
+    project.writeFile("library/a", "edited\n");
+    project.writeFile("library/b", "added\n");
 
-    assertThat(project.runNinja(option).expectExitCode(1).stderr())
-        .contains(edited.toString(), added.toString());
+    project.expectSourcesOfNinja(option);
 
-    project.buildTargets(option.equals("--rebuild") ? "product" : option);
     assertThat(project.resolveOutput("product")).hasContent("edited\nadded");
   }
 
   @Test
-  void firstBuildAfterNinjaKeepsAnEditAndReplacesOtherFiles() throws IOException {
+  void firstBuildAfterNinjaKeepsAnEdit() throws IOException {
     NinjaProject.assumeInstalled("ninja");
     project.writeManifest(
         "build stamp: sh\n  c = date +%N | tee ../edited ../unedited && touch stamp\n");
     project.runScript("ninja -C build && echo edit > edited && touch -d '1 hour' edited");
     Path edited = project.directory().resolve("edited");
 
-    assertThat(project.runNinja().expectExitCode(1).stderr()).contains("[" + edited + "]");
+    project.expectSourcesOfNinja();
 
     assertThat(edited).hasContent("edit");
   }
@@ -113,17 +107,16 @@ class NinjaSourceEditsIT {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void orderOnlyPatchFollowsANewExtraction(boolean buildsExtractionAlone) throws IOException {
+  void orderOnlyPatchDoesNotFollowANewExtraction(boolean buildsExtractionAlone) throws IOException {
     Path source = buildPatchedSource();
     project.writeFile("version", "2");
     if (buildsExtractionAlone) {
       project.buildTargets("extracted");
     }
 
-    project.buildTargets();
+    project.expectSourcesOfNinja();
 
-    assertThat(source).hasContent("patched-2");
-    assertThat(project.buildTargets()).isEmpty();
+    assertThat(source).hasContent("2");
   }
 
   @Test
@@ -131,9 +124,11 @@ class NinjaSourceEditsIT {
     Path source = buildPatchedSource();
     project.writeFile("prefix", "other");
 
-    expectConflict(source);
+    expectFileIsKept(source);
 
     assertThat(source).hasContent("patched-1");
+
+    project.runScript("rm build/extracted build/patched");
     project.buildTargets();
     assertThat(source).hasContent("other-1");
   }
@@ -167,7 +162,7 @@ class NinjaSourceEditsIT {
         """
         build cloned: sh ../version
           c = cmp -s ../version cloned || (cp ../version source && cp ../version cloned)
-        build patched: sh || cloned
+        build patched: sh cloned
           c = sed -i s/^/patched-/ source && touch patched
         """);
     project.buildTargets();
@@ -193,8 +188,9 @@ class NinjaSourceEditsIT {
         """);
     project.buildTargets();
     project.writeFile("library/source", "edited");
+    project.runScript("rm build/built");
 
-    project.buildTargets();
+    project.expectSourcesOfNinja();
 
     assertThat(project.directory().resolve("library/object")).hasContent("edited");
   }
@@ -217,7 +213,7 @@ class NinjaSourceEditsIT {
   }
 
   @Test
-  void treeThatIsExtractedInTheBuildDirectoryBecomesEditable() throws IOException {
+  void treeThatIsExtractedInTheBuildDirectoryIsEditable() throws IOException {
     project.writeManifest(
         """
         build extracted: sh
@@ -228,9 +224,7 @@ class NinjaSourceEditsIT {
     project.buildTargets();
     Path source = project.writeFile("build/library/source", "first edit");
 
-    expectConflict(source);
-
-    assertThat(project.buildTargets()).containsExactly("product");
+    expectFileIsKept(source);
     assertThat(project.resolveOutput("product")).hasContent("first edit");
     Files.writeString(source, "second edit");
     assertThat(project.buildTargets()).containsExactly("product");
@@ -334,7 +328,7 @@ class NinjaSourceEditsIT {
     Path config = project.writeFile("config", "edited");
     project.runScript("touch -d '1 hour' config");
 
-    expectConflict(config);
+    expectFileIsKept(config);
 
     project.buildTargets();
     assertThat(project.resolveOutput("product")).hasContent("edited");
@@ -359,12 +353,12 @@ class NinjaSourceEditsIT {
   }
 
   @Test
-  void otherVersionOfADatedDeclaredOutputFailsOnlyOneBuild() throws IOException {
+  void otherVersionOfADatedDeclaredOutputIsKept() throws IOException {
     project.writeManifest("build ../config: sh\n  c = date +%N > ../config\n");
     project.buildTargets();
     Path config = project.writeFile("config", "of another build directory");
 
-    expectConflict(config);
+    expectFileIsKept(config);
 
     project.buildTargets();
     assertThat(config).hasContent("of another build directory");
@@ -377,7 +371,7 @@ class NinjaSourceEditsIT {
     project.buildTargets();
     Path config = project.writeFile("config", "edited");
 
-    expectConflict(config);
+    expectFileIsKept(config);
 
     assertThat(config).hasContent("edited");
   }
@@ -430,7 +424,7 @@ class NinjaSourceEditsIT {
     project.runScript("echo edited > api/client.h");
     Path header = project.directory().resolve("api/client.h");
 
-    expectConflict(header);
+    expectFileIsKept(header);
 
     assertThat(header).hasContent("edited");
   }
@@ -448,39 +442,25 @@ class NinjaSourceEditsIT {
     project.buildTargets();
     project.writeFile("config", "edited");
 
-    expectConflict(config);
+    expectFileIsKept(config);
 
     assertThat(config).hasContent("edited");
   }
 
   @Test
-  void declaredOutputIsNotUsedAfterAListingHasChanged() throws IOException {
+  void otherVersionOfADeclaredOutputIsKeptAfterAListingHasChanged() throws IOException {
     project.writeFile("parts/first", "");
     project.writeManifest("build ../config: sh\n  c = ls ../parts > ../config\n");
     project.buildTargets();
     Path config = project.writeFile("config", "of another build directory");
     project.writeFile("parts/second", "");
 
-    expectConflict(config);
+    expectFileIsKept(config);
 
-    expectConflict(config);
+    expectFileIsKept(config);
   }
 
   @Test
-  void declaredOutputThatMayBeOfAnotherBranchIsNeverUsed() throws IOException {
-    Path config = writeOutputOfAnotherBranch();
-
-    expectConflict(config);
-    expectConflict(config);
-
-    assertThat(config).hasContent("feature");
-    Files.delete(config);
-    project.buildTargets();
-    assertThat(config).hasContent("main");
-  }
-
-  @Test
-  @KnownIssue("branch-switch-keeps-other-declared-output")
   void declaredOutputOfAnotherBranchIsGeneratedAgain() throws IOException {
     Path config = writeOutputOfAnotherBranch();
 
@@ -520,7 +500,7 @@ class NinjaSourceEditsIT {
     project.writeFile("style", "2");
     project.buildTargets();
 
-    project.runNinja("--rebuild").expectExitCode(1);
+    project.expectSourcesOfNinja("--rebuild");
 
     assertThat(source).hasContent("formatted edit");
   }
@@ -570,21 +550,6 @@ class NinjaSourceEditsIT {
   }
 
   @Test
-  void recordOfAnEarlierReleaseDoesNotMakeAVariableAChangedCommand() throws IOException {
-    project.writeManifest("build stamp: sh\n  c = echo original > ../source && touch stamp\n");
-    project.buildTargets();
-    Path stateFile = project.resolveOutput(".freezeframe-ninja/state");
-    BuildState state = BuildState.parseFrom(Files.readAllBytes(stateFile));
-    EdgeRecord record = state.getEdgesOrThrow("stamp").toBuilder().clearCommandHash().build();
-    Files.write(stateFile, state.toBuilder().putEdges("stamp", record).build().toByteArray());
-    Path source = project.writeFile("source", "edited");
-
-    project.runNinja("--env", "NAME=value").expectExitCode(1);
-
-    assertThat(source).hasContent("edited");
-  }
-
-  @Test
   void editSoonAfterASlowCommandOfNinjaIsKept() throws IOException {
     NinjaProject.assumeInstalled("ninja");
     project.writeManifest(
@@ -593,7 +558,7 @@ class NinjaSourceEditsIT {
         "ninja -C build && echo edit > source && touch -d @100 build/stamp && touch -d @101 source");
     Path source = project.directory().resolve("source");
 
-    expectConflict(source);
+    expectFileIsKept(source);
 
     assertThat(source).hasContent("edit");
   }
@@ -611,7 +576,7 @@ class NinjaSourceEditsIT {
         """);
     project.runScript("ninja -C build");
 
-    expectConflict(source);
+    expectFileIsKept(source);
 
     project.buildTargets();
     assertThat(source).hasContent("patched-a");
@@ -624,7 +589,7 @@ class NinjaSourceEditsIT {
         "cp /bin/true library/app",
         "mkdir library/__pycache__; touch library/__pycache__/a.pyc"
       })
-  void compiledFileIsNoEdit(String command) throws IOException {
+  void compiledFileOfAnotherBuildIsLeftToNinja(String command) throws IOException {
     project.writeFile("undeclared", "1");
     project.writeManifest(
         "build stamp: sh\n  c = touch stamp; cd ..; rm -rf library; mkdir library; cp undeclared library/app\n");
@@ -632,9 +597,7 @@ class NinjaSourceEditsIT {
     project.runScript(command);
     project.writeFile("undeclared", "2");
 
-    project.buildTargets();
-
-    assertThat(project.directory().resolve("library/app")).hasContent("2");
+    project.expectSourcesOfNinja();
   }
 
   @Test
@@ -656,9 +619,9 @@ class NinjaSourceEditsIT {
         "build stamp: sh\n  c = rm -f stamp; test -z \"$$FAIL\" && echo original > ../source && touch stamp\n");
     project.buildTargets();
     Path source = project.writeFile("source", "edited");
-    project.runNinja("--env", "FAIL=1").expectExitCode(1);
+    project.expectSourcesOfNinja("--env", "FAIL=1");
 
-    expectConflict(source);
+    expectFileIsKept(source);
 
     assertThat(source).hasContent("edited");
   }
@@ -675,8 +638,7 @@ class NinjaSourceEditsIT {
     assertThat(project.buildTargets()).containsExactly("extracted");
     Path added = project.writeFile("library/b", "added");
 
-    expectConflict(added);
-    expectConflict(added);
+    expectFileIsKept(added);
 
     assertThat(added).hasContent("added");
   }
@@ -693,7 +655,7 @@ class NinjaSourceEditsIT {
             .formatted(UNOBSERVABLE_COMMAND));
     project.buildTargets();
 
-    var _ = project.runNinja();
+    project.expectSourcesOfNinja();
 
     assertThat(project.resolveOutput("source")).hasContent("patched-a");
   }
@@ -707,7 +669,7 @@ class NinjaSourceEditsIT {
     project.buildTargets();
     project.writeFile("undeclared", "2");
 
-    var _ = project.runNinja();
+    project.expectSourcesOfNinja();
 
     assertThat(source).hasContent("patched-a");
   }
@@ -723,9 +685,9 @@ class NinjaSourceEditsIT {
             .formatted(UNOBSERVABLE_COMMAND));
     project.buildTargets();
     Path source = project.writeFile("source", "edited");
-    project.runNinja("--env", "FAIL=1").expectExitCode(1);
+    project.expectSourcesOfNinja("--env", "FAIL=1");
 
-    var _ = project.runNinja();
+    project.expectSourcesOfNinja();
 
     assertThat(source).hasContent("edited");
   }
@@ -739,7 +701,7 @@ class NinjaSourceEditsIT {
     project.buildTargets();
     Files.writeString(news, "second\n");
 
-    var _ = project.runNinja();
+    project.expectSourcesOfNinja();
 
     assertThat(changelog).content().startsWith("old\nfirst\n");
     assertThat(project.runScript("cat changelog news || true")).contains("second");
@@ -758,7 +720,7 @@ class NinjaSourceEditsIT {
     project.buildTargets();
     Files.writeString(header, "edited");
 
-    var _ = project.runNinja("--rebuild");
+    project.expectSourcesOfNinja("--rebuild");
 
     assertThat(project.directory().resolve("backup")).hasContent("handwritten");
     assertThat(header).hasContent("edited");
@@ -787,35 +749,33 @@ class NinjaSourceEditsIT {
         """);
     project.buildTargets();
 
-    var _ = project.runNinja("--rebuild");
+    project.expectSourcesOfNinja("--rebuild");
 
     assertThat(project.directory().resolve("source")).hasContent("patched-a");
   }
 
   @Test
-  void refusedRunWritesNothingAndTheRestoredSourceIsPatchedOnce() throws IOException {
+  void changedScriptPatchesOnlyTheRestoredSource() throws IOException {
     Path source = buildVendoredSource("a\nend\nb\n", "sed -i '/a/a inserted' ../source");
     project.writeFile("script", "sed -i -e '/a/a inserted' -e s/b/changed/ ../source");
 
-    expectConflict(source);
-    expectConflict(source);
+    expectFileIsKept(source);
 
     assertThat(source).hasContent("a\ninserted\nend\nb");
     assertThat(project.resolveOutput("product")).hasContent("a\ninserted\nend\nb");
     project.writeFile("source", "a\nend\nb\n");
+    Files.delete(project.resolveOutput("patched"));
     project.buildTargets();
     assertThat(project.resolveOutput("product")).hasContent("a\ninserted\nend\nchanged");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"sed -i '1i // header' ../source", "echo '#define A' >> ../source"})
-  void refusedRebuildLeavesTheBuildUpToDateUntilTheOutputIsDeleted(String script)
-      throws IOException {
+  void rebuildRepeatsNoPatchUntilItsOutputIsDeleted(String script) throws IOException {
     Path source = buildVendoredSource("a\n", script);
     String patched = Files.readString(source);
 
-    assertThat(project.runNinja("--rebuild").expectExitCode(1).stderr())
-        .contains(source + " by the edge patched");
+    project.expectSourcesOfNinja("--rebuild");
 
     assertThat(project.buildTargets()).isEmpty();
     assertThat(source).content().isEqualTo(patched);
@@ -830,8 +790,7 @@ class NinjaSourceEditsIT {
     project.writeFile("fix", "--- source\n+++ source\n@@ -1 +1 @@\n-a\n+b\n");
     Path source = buildVendoredSource("a\n", "patch --batch ../source ../fix");
 
-    assertThat(project.runNinja("--rebuild").expectExitCode(1).stderr())
-        .contains(source.toString());
+    project.expectSourcesOfNinja("--rebuild");
 
     assertThat(source).hasContent("b");
     assertThat(project.resolveOutput("product")).hasContent("b");
@@ -854,8 +813,8 @@ class NinjaSourceEditsIT {
             cmp -s template copy || cp template copy
             """);
     project.writeFile("template", "line\nline\nend\n");
-
-    project.buildTargets();
+    Files.delete(project.resolveOutput("patched"));
+    project.expectSourcesOfNinja();
 
     assertThat(source).hasContent("version 100");
     assertThat(project.directory().resolve("counter")).hasContent("1000");
@@ -864,14 +823,13 @@ class NinjaSourceEditsIT {
   }
 
   @Test
-  @KnownIssue("changed-patch-applied-over-earlier-one")
   void changedPatchIsNotAppliedOverItsEarlierVersion() throws IOException {
     Path source = buildVendoredSource("a\n", "sed -i s/^/first-/ ../source");
     project.writeFile("script", "sed -i s/^/second-/ ../source");
 
-    var _ = project.runNinja();
+    project.expectSourcesOfNinja();
 
-    assertThat(Files.readString(source)).isIn("first-a\n", "second-a\n");
+    assertThat(Files.readString(source)).isEqualTo("first-a\n");
   }
 
   /** The edge does not declare {@code script}. */
@@ -897,7 +855,9 @@ class NinjaSourceEditsIT {
     return project.directory().resolve("library/source");
   }
 
-  private void expectConflict(Path file) {
-    assertThat(project.runNinja().expectExitCode(1).stderr()).contains(file.toString());
+  private void expectFileIsKept(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    project.expectSourcesOfNinja();
+    assertThat(file).hasBinaryContent(content);
   }
 }

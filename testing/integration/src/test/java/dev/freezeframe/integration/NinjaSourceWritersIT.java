@@ -2,7 +2,6 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
@@ -15,7 +14,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An edge that writes an undeclared source runs again if, and only if, its change is missing. */
+/** An edge that writes an undeclared source makes its change once, also after a restart. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
 class NinjaSourceWritersIT {
   private static final String PATCH_EDGES =
@@ -153,6 +152,7 @@ class NinjaSourceWritersIT {
         """
         build table: sh
           c = tr a-z A-Z < ../rows | cmp -s - table || tr a-z A-Z < ../rows > table
+          restat = 1
         """);
     project.buildTargets();
     project.writeFile("rows", "row\nrow\nend\n");
@@ -180,7 +180,6 @@ class NinjaSourceWritersIT {
   }
 
   @Test
-  @KnownIssue("checkout-without-build-loses-patch")
   void patchFollowsACheckoutAfterABuildWithoutWork() throws IOException {
     project.writeManifest(OTHER_EDGE);
     project.buildTargets();
@@ -197,7 +196,6 @@ class NinjaSourceWritersIT {
   }
 
   @Test
-  @KnownIssue("edit-in-absence-repeats-patch")
   void patchThatReturnsToTheManifestIsNotRepeatedAfterAnEdit() throws IOException {
     String edge = "build patched: sh\n  c = sed -i s/1/10/ ../source && touch patched\n";
     Path source = project.writeFile("source", "1\n");
@@ -267,7 +265,6 @@ class NinjaSourceWritersIT {
   }
 
   @Test
-  @KnownIssue("replaced-source-repeats-earlier-patch")
   void replacedSourceOfALaterEdgeRepeatsNoEarlierPatch() throws IOException {
     Path other = project.writeFile("other", "1 2");
     project.writeManifest(
@@ -285,7 +282,6 @@ class NinjaSourceWritersIT {
   }
 
   @Test
-  @KnownIssue("generator-override-loses-edit")
   void overrideOfAGeneratorKeepsAnEditedFileOfANestedBuild() throws IOException {
     project.writeFile("source", "original");
     project.writeManifest(

@@ -113,8 +113,10 @@ final class RandomNinjaProject {
       writeManifest();
       return "change the command of " + edge.name();
     }
-    // Touching a stamp would not repair it.
-    if (random.nextBoolean() && Files.isRegularFile(output) && Files.size(output) > 0) {
+    // Touching a stamp would not repair it, and an edit of an undeclared output is kept.
+    if (random.nextBoolean()
+        && Files.isRegularFile(output, NOFOLLOW_LINKS)
+        && Files.size(output) > 0) {
       Files.writeString(output, "damaged");
       return "damage " + edge.name();
     }
@@ -165,6 +167,9 @@ final class RandomNinjaProject {
       manifest.append("build " + edge.name() + ": sh" + choose(List.of("", " |", " ||")));
       edge.inputs().forEach(input -> manifest.append(" e" + input));
       manifest.append("\n  c = " + command.replace("$", "$$") + "\n");
+      if (command.contains("cmp -s")) {
+        manifest.append("  restat = 1\n");
+      }
     }
     project.writeManifest(manifest.toString());
   }

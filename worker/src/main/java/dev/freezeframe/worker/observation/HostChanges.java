@@ -9,9 +9,17 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Tells whether the host's files, as {@code host} shows them now, are what a task has seen. */
 final class HostChanges {
+  /**
+   * Tools keep their caches in hidden directories, but programs are installed in {@code .local}.
+   */
+  private static final Pattern TRANSIENT_PATH =
+      Pattern.compile(
+          "/(tmp|var/tmp|var/cache|dev/shm)/.*|.*/\\.(?!local/)[^/]*/.*", Pattern.DOTALL);
+
   private final LocalFileView host;
   private final Instant startTime;
 
@@ -45,6 +53,25 @@ final class HostChanges {
     return deletedPaths.contains(path)
         || isOwnPath(path)
         || (kind == Observation.Kind.ENTRY && writtenPaths.contains(path));
+  }
+
+  /**
+   * Returns the first file that the task has left on the host, other than a temporary or cache
+   * file.
+   */
+  Optional<String> findLastingWrite() throws IOException {
+    for (String path :
+        writtenPaths.stream()
+            .filter(path -> !TRANSIENT_PATH.matcher(path).matches())
+            .sorted()
+            .toList()) {
+      if (host.findStatus(path)
+          .filter(status -> !status.isDirectory() && !status.isStableSince(startTime))
+          .isPresent()) {
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Records a deletion, which may also be that of a file that does not exist. */

@@ -112,6 +112,15 @@ final class ObservationCollector {
         answerQuestion(entry.getKey(), group.getKey(), entry.getValue(), observations);
       }
     }
+    hostChanges
+        .findLastingWrite()
+        .ifPresent(
+            path ->
+                observations.add(
+                    Observation.newBuilder()
+                        .setPath(path)
+                        .setKind(Observation.Kind.WRITE)
+                        .build()));
     observations.sort(ObservationCollector::compareQuestions);
     return observations;
   }

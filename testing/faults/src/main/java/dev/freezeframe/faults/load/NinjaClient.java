@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.freezeframe.api.run.RunSummary;
 import dev.freezeframe.benchmarks.run.ParallelCalls;
 import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.UndeclaredOutputs;
 import dev.freezeframe.faults.history.TaskSpec;
 import dev.freezeframe.fixture.CommandResult;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -131,11 +133,19 @@ public final class NinjaClient implements AutoCloseable {
 
     Set<String> taskNames = run.getTasks().stream().map(TaskSpec::name).collect(toSet());
     run.recordCompletion(() -> ArtifactReader.readArtifacts(buildDirectory, taskNames::contains));
-    driver
-        .getLog()
-        .appendEvent(
-            new UndeclaredOutputs(
-                run.getId(), ArtifactReader.readArtifacts(copyDirectory, _ -> true)));
+    // The copies of the attempts that an override has affected are withheld.
+    List<Artifact> copies = new ArrayList<>();
+    for (Path directory :
+        List.of(
+            copyDirectory,
+            buildDirectory
+                .resolve(".freezeframe-ninja/withheld")
+                .resolve(FileLayout.NINJA.copyPrefix))) {
+      if (Files.exists(directory)) {
+        copies.addAll(ArtifactReader.readArtifacts(directory, _ -> true));
+      }
+    }
+    driver.getLog().appendEvent(new UndeclaredOutputs(run.getId(), copies));
     run.requestDeletion();
   }
 

@@ -1,10 +1,7 @@
-package dev.freezeframe.ninja.result;
+package dev.freezeframe.ninja.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.freezeframe.ninja.manifest.BuildEdge;
-import dev.freezeframe.ninja.manifest.BuildGraph;
-import dev.freezeframe.ninja.manifest.DepfileParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +21,7 @@ public final class Depfiles {
   }
 
   /** Returns no input if {@code text} is malformed. */
-  static List<String> parseInputs(String text, BuildEdge edge, BuildGraph graph) {
+  public static List<String> parseInputs(String text, BuildEdge edge, BuildGraph graph) {
     return tryParseInputs(text, edge, graph).orElse(List.of());
   }
 

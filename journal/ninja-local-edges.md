@@ -1,0 +1,64 @@
+# Ninja edges that are no functions
+
+## Problem
+
+Observations decide which edges run. An edge that patches a source, keeps the objects of a nested `make` or meets an edited output then runs when `ninja`
+would not. `SourceGuard` and eight other classes reconstructed from times, ELF headers and duplicated text whether `ninja` would have agreed. That code went from 17 to 50
+bugs per period, and had eleven open ones, among them sources that were patched twice and lost edits.
+
+## Decision
+
+Only `ninja` repeats such an edge. That needs one piece which was missing: `ninja` must know what the cluster has built, or its first call repeats an extraction
+or a patch. So a publication now writes `.ninja_log` and `.ninja_deps`. The hashes were checked against Ninja 1.11.1, 1.12.1 and 1.13.2.
+
+These options were compared by reading, and only the chosen ones were built.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| The first execution of a stateful edge | Discard it | Every clean build with `ExternalProject` would take two runs, and a detached nightly would fail. |
+| | Keep it if an output was missing or the log lacks the command | Chosen. `ninja` would have run it too. |
+| An edge's own earlier outputs | Hide them | A log or counter loses its history, and every nested build starts from scratch. It needs a private layer for each task. |
+| | Any look at them makes the edge local | Meson's `.symbols` edges and CMake's `copy_if_different` follow links, so most builds would be local. |
+| | Exempt declared outputs with `restat`, copies, and edges with a depfile | Chosen. A `restat` edge that appends to its declared output is missed. |
+| Ancestors of a local edge | Remote | One that runs for `--rebuild` or a changed tool is newer, and `ninja` patches again. |
+| | Local, unless the edge has no output and no dependent | Chosen. The exception keeps `install` from making the whole build local. |
+| Work of plain `ninja` | Adopt all of it | A link of a thin archive, or a script, reads undeclared files. Neither a later build nor `restart --source` would reach it. |
+| | Adopt the edges with a depfile | Chosen. The others run once, and keep their times if their files are identical. |
+| Files of a debug result | Publish all, with adjusted times | The earlier design. Four known issues came from it, and plain `ninja` saw none of those times. |
+| | Publish only declared outputs in the build directory | Chosen. A command that keeps an existing output whatever its time is still fooled under plain `ninja`. |
+| Records of history 3 | Keep those without source outputs | A patch in the build directory has an ordinary record and no log entry, so `install` would repeat it. |
+| | Drop all | Chosen. One full build finds every stateful edge and fills the log. |
+
+## Wrong guesses
+
+- One log entry for each file. CMake declares an output relatively and absolutely, and `ninja` needs both. Without the second, it repeated every step of an `ExternalProject`.
+- A publication leaves directories alone. It makes them newer than all outputs, so `ninja` reran a generator whose input is its own directory, and overwrote an edit.
+- A file that no task has written may be an edit. After plain `ninja`, that made a link with a map file local, and so the whole build. In the build directory, a file that is no newer
+  than the logged end of its edge now counts as a product.
+
+## Results
+
+Two projects went through the same steps with `ninja` alone and with `freezeframe ninja`, partly with plain `ninja` in between: edits, a regeneration, `install`, `test` and `clean`.
+
+| Project | Steps | Same exit code, sources, installed names and program output |
+| --- | --- | --- |
+| CMake, with a patched `ExternalProject`, a patched `FetchContent` and `POST_BUILD` copies | 14 | 12. In the other two `ninja` needed a second build for the same output, because the project declares a byproduct on the wrong step. |
+| Meson, with a wrap, two subprojects and `vcs_tag` | 17 | 17 |
+
+Seconds for 6,061 trivial edges on 8 cores of a machine with a load average above 70, without start-up caches, alternating. The new build also has other changes since the release.
+
+| | 817b4cac | Now |
+| --- | --- | --- |
+| Clean, once | 29.1 | 24.1 |
+| One edited file | 2.79, 2.28, 2.15, 2.03, 2.10 | 2.91, 2.36, 2.03, 2.25, 2.28 |
+| Nothing to do | 0.65, 0.45, 0.43, 0.52, 0.45 | 0.49, 0.53, 0.48, 0.60, 0.47 |
+| Edges that plain `ninja` then runs | 6,061 | 0 |
+
+The edit costs about 0.1 s more. It reads the log three times and rewrites it twice, and uploads both logs.
+
+## Changed tests
+
+- The tests of edits and patches expected a named conflict. They now compare the sources with those that `ninja` leaves in a copy of the project.
+- Where `ninja` needs a declared input, `restat` or a deleted output to run an edge, the test gives it one. An order-only patch no longer follows a new extraction, as with `ninja`.
+- Two tests went: one of a record's former field, and one that expected the refusal which `declaredOutputOfAnotherBranchIsGeneratedAgain` now rules out.
+- The fault tests read the undeclared outputs from the build directory and from `withheld/`. Together they must still be exactly those of the final attempts.

@@ -1,0 +1,125 @@
+package dev.freezeframe.ninja.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.freezeframe.files.AtomicFiles;
+import dev.freezeframe.ninja.manifest.BuildEdge;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The file {@code .ninja_log}, which has the command that built each output. After the header, a
+ * line has a start time, an end time, a modification time, the output and the hash of its command,
+ * separated by tabs. Not thread-safe.
+ */
+final class NinjaLog {
+  private static final String HEADER_PREFIX = "# ninja log v";
+  private static final int MIN_VERSION = 5;
+  private static final int MAX_VERSION = 7;
+  private static final int FIELD_COUNT = 5;
+
+  /** The times of the start and the end are relative to the start of {@code ninja}. */
+  record Entry(int startMs, int endMs, long modifiedTimeNanos, long commandHash) {
+    /** Makes {@code ninja} run the edge, unless that is a generator. */
+    static final Entry INVALID = new Entry(0, 0, 0, 0);
+
+    static Entry forRemoteExecution(long modifiedTimeNanos, long commandHash) {
+      return new Entry(0, 0, modifiedTimeNanos, commandHash);
+    }
+
+    boolean isLocalExecution() {
+      return endMs > 0;
+    }
+  }
+
+  private final Path file;
+  private final Map<String, Entry> entriesByOutput = new LinkedHashMap<>();
+  private Optional<String> header = Optional.empty();
+  private boolean hasChanges;
+
+  NinjaLog(Path file) throws IOException {
+    this.file = file;
+    if (Files.isRegularFile(file)) {
+      String text = new String(Files.readAllBytes(file), UTF_8);
+      header = text.lines().findFirst().filter(line -> line.startsWith(HEADER_PREFIX));
+      // Like ninja, it ignores a log without a header.
+      header.ifPresent(_ -> text.lines().skip(1).forEach(this::parseLine));
+    }
+  }
+
+  /** {@code output} is spelled as in the manifest. */
+  Optional<Entry> findEntry(String output) {
+    return Optional.ofNullable(entriesByOutput.get(output));
+  }
+
+  /** Returns false if the hash function of the log's version is unknown. */
+  boolean isSupported() {
+    return getVersion() >= MIN_VERSION && getVersion() <= MAX_VERSION;
+  }
+
+  long hashCommand(BuildEdge edge) {
+    String command = edge.statement().getCommand();
+    String responseFile = edge.statement().expandVariable("rspfile_content");
+    return CommandHashes.hashCommand(
+        responseFile.isEmpty() ? command : command + ";rspfile=" + responseFile, getVersion());
+  }
+
+  void putEntry(String output, Entry entry) {
+    hasChanges |= !entry.equals(entriesByOutput.put(output, entry));
+  }
+
+  void saveChanges() throws IOException {
+    if (!hasChanges) {
+      return;
+    }
+    StringBuilder text = new StringBuilder(getHeader()).append('\n');
+    entriesByOutput.forEach(
+        (output, entry) -> {
+          text.append(entry.startMs()).append('\t').append(entry.endMs()).append('\t');
+          text.append(entry.modifiedTimeNanos()).append('\t').append(output).append('\t');
+          text.append(Long.toHexString(entry.commandHash())).append('\n');
+        });
+    Files.createDirectories(file.resolveSibling(""));
+    AtomicFiles.replaceFile(file, temporaryFile -> Files.writeString(temporaryFile, text));
+    hasChanges = false;
+  }
+
+  /** A new log has the version of the installed {@code ninja}, which discards any other. */
+  private String getHeader() {
+    if (header.isEmpty()) {
+      // Version 1.11 writes v5, and each of the next two has raised that.
+      int version = LocalNinja.findMinorVersion().map(minor -> minor - 6).orElse(MAX_VERSION);
+      header = Optional.of(HEADER_PREFIX + Math.clamp(version, MIN_VERSION, MAX_VERSION));
+    }
+    return header.get();
+  }
+
+  private int getVersion() {
+    try {
+      return Integer.parseInt(getHeader().substring(HEADER_PREFIX.length()));
+    } catch (NumberFormatException _) {
+      return 0;
+    }
+  }
+
+  private void parseLine(String line) {
+    String[] fields = line.split("\t", -1);
+    try {
+      if (fields.length == FIELD_COUNT) {
+        entriesByOutput.put(
+            fields[3],
+            new Entry(
+                Integer.parseInt(fields[0]),
+                Integer.parseInt(fields[1]),
+                Long.parseLong(fields[2]),
+                Long.parseUnsignedLong(fields[4], 16)));
+      }
+    } catch (NumberFormatException _) {
+      // The line is truncated, so its edge runs again.
+    }
+  }
+}
