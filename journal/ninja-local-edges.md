@@ -19,7 +19,7 @@ These options were compared by reading, and only the chosen ones were built.
 | | Keep it if an output was missing or the log lacks the command | Chosen. `ninja` would have run it too. |
 | An edge's own earlier outputs | Hide them | A log or counter loses its history, and every nested build starts from scratch. It needs a private layer for each task. |
 | | Any look at them makes the edge local | Meson's `.symbols` edges and CMake's `copy_if_different` follow links, so most builds would be local. |
-| | Exempt declared outputs with `restat`, copies, and edges with a depfile | Chosen. A `restat` edge that appends to its declared output is missed. |
+| | Exempt declared outputs with `restat`, copies, and edges with a depfile | Chosen, with the two limits below. |
 | Ancestors of a local edge | Remote | One that runs for `--rebuild` or a changed tool is newer, and `ninja` patches again. |
 | | Local, unless the edge has no output and no dependent | Chosen. The exception keeps `install` from making the whole build local. |
 | Work of plain `ninja` | Adopt all of it | A link of a thin archive, or a script, reads undeclared files. Neither a later build nor `restart --source` would reach it. |
@@ -35,6 +35,21 @@ These options were compared by reading, and only the chosen ones were built.
 - A publication leaves directories alone. It makes them newer than all outputs, so `ninja` reran a generator whose input is its own directory, and overwrote an edit.
 - A file that no task has written may be an edit. After plain `ninja`, that made a link with a map file local, and so the whole build. In the build directory, a file that is no newer
   than the logged end of its edge now counts as a product.
+
+## What a model tester found
+
+The tester ran 56 short scenarios with `ninja` alone and with both tools on a twin directory, and compared all files and exit codes.
+
+| Wrong result | Change |
+| --- | --- |
+| An edge with `restat` or a depfile appended to its declared output on each execution. | The worker reports a write in place. Comparing the contents would have made every growing table local. |
+| Such an edge incremented a counter. Its system calls equal those of a comparison. | A changed output without a changed input is no function. With a changed undeclared input it stays a known issue, because the only cure makes every `restat` edge with such an input local. |
+| After plain `ninja`, an override of an ancestor made `ninja` repeat a patch. | The ancestors of a repeated stateful debug result are withheld too. |
+| Without `ninja`, the log had version 7. The 1.11 that the error message had asked for ignored it, and patched again. | A log that only `freezeframe` has written is converted before `ninja` is called. |
+| `restart --source` ignored the headers and undeclared inputs of local edges. | All their known reads are inputs of the client. Refusing every replacement in a build with a local edge would have cost the most common fix. |
+
+Two more stay as known issues. Withholding every output of `--command` would close `plain-ninja-keeps-override-of-existing-output`, but a restarted link would then
+leave no program. `unobserved-patch-of-ninja-is-repeated` needs a fact about an edge that has never run on the cluster.
 
 ## Results
 
@@ -60,5 +75,8 @@ The edit costs about 0.1 s more. It reads the log three times and rewrites it tw
 
 - The tests of edits and patches expected a named conflict. They now compare the sources with those that `ninja` leaves in a copy of the project.
 - Where `ninja` needs a declared input, `restat` or a deleted output to run an edge, the test gives it one. An order-only patch no longer follows a new extraction, as with `ninja`.
-- Two tests went: one of a record's former field, and one that expected the refusal which `declaredOutputOfAnotherBranchIsGeneratedAgain` now rules out.
-- The fault tests read the undeclared outputs from the build directory and from `withheld/`. Together they must still be exactly those of the final attempts.
+- The test of a record's former field now uses a history of version 3, and still expects a refusal and the edit. The one that expected a refusal for another branch's
+  output contradicts `declaredOutputOfAnotherBranchIsGeneratedAgain`, which has the same setup and now compares with `ninja`.
+- The property test damages an undeclared output in a step of its own, and expects what `ninja` leaves, and a clean build's files once it is deleted.
+- The fault tests read the undeclared outputs from the build directory and from `withheld/`. Together they must still be exactly those of the final attempts,
+  and one is withheld if and only if its attempt derives from a replaced source.

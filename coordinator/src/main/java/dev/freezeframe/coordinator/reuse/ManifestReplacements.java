@@ -11,8 +11,9 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Restarts that replace a file from which a Ninja build's commands were generated. Only the waiting
- * client can apply one, by running the generator on its own files and revising the plan.
+ * Restarts that replace a file from which a Ninja build's commands were generated, or that a local
+ * edge reads. Only the waiting client can apply one, by running the generator and {@code ninja} on
+ * its own files and revising the plan.
  */
 public final class ManifestReplacements {
   private ManifestReplacements() {}
@@ -29,20 +30,28 @@ public final class ManifestReplacements {
     if (!run.graph().hasManifestInput(sources)) {
       return;
     }
+    String cause =
+        "%s is an input of the manifest or of an edge that is left to ninja"
+            .formatted(
+                listPaths(workspace, sources).stream()
+                    .filter(workspace.getManifestInputsList()::contains)
+                    .findFirst()
+                    .orElse("a replaced file"));
     if (!workspace.getHasWaitingClient() || RunStates.isFinished(run.header())) {
       throw ApiException.createInvalidRequest(
-          "the manifest would have to be regenerated, but no client waits for this run. Edit the file and build again, or change the task with --command or --input");
+          cause
+              + ", but no client waits for this run. Edit the file and build again, or change the task with --command or --input");
     }
     if (restart.hasAddedInputs()
         || !restart.getOverride().equals(TaskOverride.getDefaultInstance())) {
       throw ApiException.createInvalidRequest(
-          "a restart that regenerates the manifest takes neither --command nor --env nor --input");
+          cause + ", so the restart takes neither --command nor --env nor --input");
     }
     for (String path : listPaths(workspace, sources)) {
       if (!localCopies.contains(path)) {
         throw ApiException.createInvalidRequest(
-            "the manifest is regenerated from the files of the machine that submitted the build, so edit the file itself there, and pass --source %s=%s"
-                .formatted(path, path));
+            "%s. Those use the files of the machine that submitted the build, so edit the file itself there, and pass --source %s=%s"
+                .formatted(cause, path, path));
       }
     }
   }

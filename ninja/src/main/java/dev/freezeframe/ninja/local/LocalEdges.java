@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,10 +76,18 @@ public final class LocalEdges {
     return stored.getLacksLogEntries() && !ninja.isLogged(edge);
   }
 
-  public void addEdges(List<LocalEdge> added) throws IOException {
+  public void addEdges(List<LocalEdge> added, List<String> readPaths) throws IOException {
     if (!added.isEmpty()) {
+      Set<String> paths = new TreeSet<>(listReadPaths());
+      paths.addAll(readPaths);
+      stored = stored.toBuilder().clearReadPaths().addAllReadPaths(paths).build();
       saveEdges(Stream.concat(stored.getEdgesList().stream(), added.stream()).distinct().toList());
     }
+  }
+
+  /** Returns the files that the edges and their ancestors have read on the cluster. */
+  List<String> listReadPaths() {
+    return stored.getEdgesCount() == 0 ? List.of() : stored.getReadPathsList();
   }
 
   /** Returns those in {@code graph}, and forgets those that have to be examined again. */

@@ -6,7 +6,10 @@ import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.manifest.EdgeSorter;
+import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.LocalEdge;
+import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -63,11 +66,32 @@ public final class LocalPlan {
     return localIndexes.get(edge.index());
   }
 
-  /** Returns the declared inputs of the edges before the run that no edge produces. */
-  public List<String> listEarlySources() {
-    return earlyEdges.stream()
-        .flatMap(edge -> edge.inputs().stream())
-        .filter(input -> !graph.isGenerated(input))
+  /**
+   * Returns the absolute paths of the sources that the edges before the run declare, name in a
+   * depfile or have read on the cluster.
+   */
+  public List<String> listEarlySources(BuildHistory history) throws IOException {
+    if (earlyEdges.isEmpty()) {
+      return List.of();
+    }
+    NinjaState ninja = new NinjaState(graph);
+    Set<String> inputs = new HashSet<>(localEdges.listReadPaths());
+    for (BuildEdge edge : earlyEdges) {
+      inputs.addAll(edge.inputs());
+      ninja.findInputs(edge).ifPresent(inputs::addAll);
+      history.findRecord(edge.getName()).filter(EdgeRecord::hasObservations).stream()
+          .flatMap(
+              record ->
+                  history.listObservations(record).stream()
+                      .skip(record.getOutputObservationCount()))
+          .filter(read -> read.getType() != Observation.Type.DIRECTORY)
+          .filter(read -> read.getType() != Observation.Type.ABSENT)
+          .filter(read -> read.getKind() == Observation.Kind.ENTRY)
+          .forEach(read -> inputs.add(read.getPath()));
+    }
+    return inputs.stream()
+        .filter(input -> !graph.isGenerated(graph.unifyPath(input)))
+        .map(input -> graph.getBuildDirectory().resolve(input).normalize().toString())
         .toList();
   }
 
@@ -125,7 +149,9 @@ public final class LocalPlan {
     if (edges.isEmpty()) {
       return;
     }
-    checkLogEntries(edges);
+    NinjaState ninja = new NinjaState(graph);
+    ninja.convertLog();
+    checkLogEntries(edges, ninja);
     List<String> names =
         edges.stream().map(BuildEdge::getName).filter(reasonsByEdge::containsKey).toList();
     names.stream()
@@ -153,8 +179,7 @@ public final class LocalPlan {
   }
 
   /** Throws if {@code ninja} would repeat a local edge that an earlier release has run. */
-  private void checkLogEntries(List<BuildEdge> edges) throws IOException {
-    NinjaState ninja = new NinjaState(graph);
+  private void checkLogEntries(List<BuildEdge> edges, NinjaState ninja) throws IOException {
     Set<String> repeatedPaths = new HashSet<>();
     for (BuildEdge edge :
         EdgeSorter.sortEdges(graph, edges.stream().map(BuildEdge::getName).toList())) {

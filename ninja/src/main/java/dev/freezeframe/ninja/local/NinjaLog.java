@@ -68,6 +68,20 @@ final class NinjaLog {
         responseFile.isEmpty() ? command : command + ";rspfile=" + responseFile, getVersion());
   }
 
+  /** Returns whether {@code ninja} has never written to it, and uses another version. */
+  boolean needsConversion() {
+    return !entriesByOutput.isEmpty()
+        && entriesByOutput.values().stream().noneMatch(Entry::isLocalExecution)
+        && isSupported()
+        && findInstalledVersion().filter(version -> version != getVersion()).isPresent();
+  }
+
+  /** The caller must then replace the hashes of the commands. */
+  void useInstalledVersion() {
+    header = Optional.empty();
+    hasChanges = true;
+  }
+
   void putEntry(String output, Entry entry) {
     hasChanges |= !entry.equals(entriesByOutput.put(output, entry));
   }
@@ -91,11 +105,15 @@ final class NinjaLog {
   /** A new log has the version of the installed {@code ninja}, which discards any other. */
   private String getHeader() {
     if (header.isEmpty()) {
-      // Version 1.11 writes v5, and each of the next two has raised that.
-      int version = LocalNinja.findMinorVersion().map(minor -> minor - 6).orElse(MAX_VERSION);
-      header = Optional.of(HEADER_PREFIX + Math.clamp(version, MIN_VERSION, MAX_VERSION));
+      header = Optional.of(HEADER_PREFIX + findInstalledVersion().orElse(MAX_VERSION));
     }
     return header.get();
+  }
+
+  /** Ninja 1.11 writes v5, and each of the next two releases has raised that. */
+  private static Optional<Integer> findInstalledVersion() {
+    return LocalNinja.findMinorVersion()
+        .map(minor -> Math.clamp(minor - 6, MIN_VERSION, MAX_VERSION));
   }
 
   private int getVersion() {

@@ -132,6 +132,26 @@ public final class NinjaState {
     return findDepfileInputs(edge).map(discovered -> resolveAliases(edge, discovered));
   }
 
+  /** Converts a log that was created before {@code ninja} was installed, which would ignore it. */
+  void convertLog() throws IOException {
+    if (!log.needsConversion()) {
+      return;
+    }
+    List<BuildEdge> edges =
+        graph.getEdges().stream().filter(edge -> !edge.isPhony() && !lacksCommand(edge)).toList();
+    log.useInstalledVersion();
+    for (BuildEdge edge : edges) {
+      long commandHash = log.hashCommand(edge);
+      for (String output : listLoggedOutputs(edge)) {
+        log.findEntry(output)
+            .filter(entry -> !entry.equals(NinjaLog.Entry.INVALID))
+            .map(entry -> NinjaLog.Entry.forRemoteExecution(entry.modifiedTimeNanos(), commandHash))
+            .ifPresent(entry -> log.putEntry(output, entry));
+      }
+    }
+    log.saveChanges();
+  }
+
   /** Makes {@code ninja} run {@code edges}, whose files are about to change. */
   public void invalidateEdges(Collection<BuildEdge> edges) throws IOException {
     for (BuildEdge edge : edges) {

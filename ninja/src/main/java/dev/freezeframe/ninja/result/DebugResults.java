@@ -128,12 +128,12 @@ public final class DebugResults {
   }
 
   /** Returns the debug result {@code staged} with only the outputs to publish. */
-  StagedResult selectOutputs(StagedResult staged, boolean isStateful) throws IOException {
+  StagedResult selectOutputs(StagedResult staged, boolean withholdsAll) throws IOException {
     // ninja ignores the logged command of a generator, so nothing makes it run one again.
     Optional<EdgeExecution> execution =
         context
             .findExecution(staged)
-            .filter(found -> !isStateful && !found.getEdge().isGenerator());
+            .filter(found -> !withholdsAll && !found.getEdge().isGenerator());
     List<FileEntry> selected = new ArrayList<>();
     for (FileEntry output : staged.result().getOutputsList()) {
       String path = context.resolvePath(output.getPath());

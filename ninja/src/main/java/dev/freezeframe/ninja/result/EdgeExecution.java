@@ -1,6 +1,7 @@
 package dev.freezeframe.ninja.result;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.FileView;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.EdgeResult;
@@ -15,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one execution of an edge has done with each file. All paths are absolute. */
 final class EdgeExecution {
   private final StagedResult staged;
+  private final FileView submitted;
   private final BuildEdge edge;
   private final boolean hasRecord;
   private final Set<String> declaredPaths = new LinkedHashSet<>();
@@ -34,6 +37,7 @@ final class EdgeExecution {
   EdgeExecution(RunContext context, StagedResult staged, BuildEdge edge) {
     this.staged = staged;
     this.edge = edge;
+    this.submitted = context.submitted();
     Optional<EdgeRecord> record = context.history().findRecord(edge.getName());
     this.hasRecord = record.isPresent();
     edge.outputs().forEach(output -> declaredPaths.add(context.resolvePath(output)));
@@ -108,17 +112,26 @@ final class EdgeExecution {
             .anyMatch(output -> output.getFile().getSizeBytes() > 0 || output.hasDirectory());
     return hasProduct || isCompilation()
         ? Optional.empty()
-        : staged.knownReads().stream()
-            .filter(observation -> observation.getKind() == Observation.Kind.WRITE)
-            .map(Observation::getPath)
-            .findFirst();
+        : streamWrites().filter(path -> !submitted.covers(path)).findFirst();
+  }
+
+  /** Returns the project's files that it has read and has not written. */
+  List<String> listReadFiles() {
+    return staged.knownReads().stream()
+        .filter(read -> read.getType() != Observation.Type.DIRECTORY)
+        .filter(read -> read.getType() != Observation.Type.ABSENT)
+        .map(Observation::getPath)
+        .filter(path -> submitted.covers(path) && !outputsByPath.containsKey(path))
+        .toList();
   }
 
   /**
    * Returns whether it has derived {@code output} from the different file or link {@code before},
    * or has removed one that is not its own.
+   *
+   * @param hasSameInputs a function would have written {@code before} again
    */
-  boolean modifiesFile(FileEntry before, FileEntry output) {
+  boolean modifiesFile(FileEntry before, FileEntry output, boolean hasSameInputs) {
     String path = output.getPath();
     if (output.getDeleted() || output.hasDirectory()) {
       return !ownsPath(path);
@@ -131,7 +144,7 @@ final class EdgeExecution {
         && output.hasFile()
         && !output.getCreated()
         && !isAssumedReplacement
-        && !onlyComparesFile(output);
+        && (hasSameInputs || streamWrites().anyMatch(path::equals) || !onlyComparesFile(output));
   }
 
   /** Returns whether it has looked at its own file {@code earlier}, and has kept the content. */
@@ -173,6 +186,12 @@ final class EdgeExecution {
   private boolean isOriginal(String path, FileEntry copy) {
     return !path.equals(copy.getPath())
         && findOutput(path).map(FileEntry::getCreated).orElse(!ownPaths.contains(path));
+  }
+
+  private Stream<String> streamWrites() {
+    return staged.knownReads().stream()
+        .filter(observation -> observation.getKind() == Observation.Kind.WRITE)
+        .map(Observation::getPath);
   }
 
   private boolean hasObserved(String path) {

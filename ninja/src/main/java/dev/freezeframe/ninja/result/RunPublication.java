@@ -56,7 +56,7 @@ public final class RunPublication {
           result.getDependenciesList().stream().anyMatch(changedTasks::get);
       changedTasks.set(result.getTask(), hasChangedAncestor);
       if (staged.isDebugResult()) {
-        selectedResults.add(debugResults.selectOutputs(staged, statefulEdges.isStateful(staged)));
+        selectedResults.add(debugResults.selectOutputs(staged, statefulEdges.mustWithhold(staged)));
       } else if (mayKeepTimes && !hasChangedAncestor && repeatsCurrentFiles(staged)) {
         selectedResults.add(staged.markSkipped());
       } else {
@@ -104,7 +104,7 @@ public final class RunPublication {
     if (context.isGraphOfRun()) {
       current.recordExecutions(listExecutions(), TimeUnit.MILLISECONDS.toNanos(submissionTimeMs));
     }
-    context.localEdges().addEdges(statefulEdges.listLocalEdges());
+    statefulEdges.saveLocalEdges();
 
     selectedResults.parallelStream()
         .flatMap(staged -> staged.result().getOutputsList().stream())

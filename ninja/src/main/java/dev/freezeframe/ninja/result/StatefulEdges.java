@@ -4,6 +4,7 @@ import static dev.freezeframe.ninja.result.EdgeExecution.hasSameContent;
 
 import dev.freezeframe.action.ChangedView;
 import dev.freezeframe.action.FileView;
+import dev.freezeframe.action.Observations;
 import dev.freezeframe.action.ScratchPaths;
 import dev.freezeframe.ninja.local.LocalEdges;
 import dev.freezeframe.ninja.local.NinjaState;
@@ -11,6 +12,7 @@ import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.plan.ScratchGlobs;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.LocalEdge;
@@ -60,7 +62,9 @@ public final class StatefulEdges {
   private final Set<String> writtenPaths = new HashSet<>();
   private final Set<Digest> replacedProducts = new HashSet<>();
   private final Map<String, List<String>> ownFilesByEdge = new HashMap<>();
-  private final BitSet statefulTasks = new BitSet();
+  private final BitSet withheldTasks = new BitSet();
+  private final BitSet localTasks = new BitSet();
+  private final List<StagedResult> results;
   private final List<LocalEdge> localEdges = new ArrayList<>();
   private boolean discardsRun;
 
@@ -73,6 +77,7 @@ public final class StatefulEdges {
       throws IOException {
     this.context = context;
     this.ninja = ninja;
+    this.results = results;
     this.submitted = context.submitted();
     this.current = new ChangedView(submitted);
     this.testLogs =
@@ -94,7 +99,7 @@ public final class StatefulEdges {
     for (StagedResult staged : results) {
       Optional<EdgeExecution> execution = context.findExecution(staged);
       if (execution.isPresent()) {
-        examineExecution(execution.get(), results);
+        examineExecution(execution.get());
       }
       for (FileEntry output : context.listOutputs(staged)) {
         current.applyChange(output);
@@ -112,8 +117,22 @@ public final class StatefulEdges {
     return discardsRun;
   }
 
-  boolean isStateful(StagedResult staged) {
-    return statefulTasks.get(staged.result().getTask());
+  /** Stores the new local edges, with the files that they and their ancestors have read. */
+  public void saveLocalEdges() throws IOException {
+    context
+        .localEdges()
+        .addEdges(
+            localEdges,
+            results.stream()
+                .filter(staged -> localTasks.get(staged.result().getTask()))
+                .flatMap(staged -> context.findExecution(staged).stream())
+                .flatMap(execution -> execution.listReadFiles().stream())
+                .toList());
+  }
+
+  /** Returns whether {@code ninja} must not have to undo the debug result {@code staged}. */
+  boolean mustWithhold(StagedResult staged) {
+    return withheldTasks.get(staged.result().getTask());
   }
 
   /** Returns the new {@code EdgeRecord.own_files} of an edge that has executed. */
@@ -121,8 +140,7 @@ public final class StatefulEdges {
     return ownFilesByEdge.getOrDefault(edge.getName(), List.of());
   }
 
-  private void examineExecution(EdgeExecution execution, List<StagedResult> results)
-      throws IOException {
+  private void examineExecution(EdgeExecution execution) throws IOException {
     for (String path : execution.getDeclaredPaths()) {
       findFile(submitted, path)
           .filter(file -> file.hasFile() && isInBuildDirectory(path))
@@ -137,17 +155,22 @@ public final class StatefulEdges {
     if (finding.isEmpty()) {
       return;
     }
-    statefulTasks.set(execution.getResult().getTask());
+    boolean isFirst = isFirstExecution(execution.getEdge());
     // Nothing of it is published, and the manifest's own command may be a function.
     if (execution.getStaged().isDebugResult()) {
+      withheldTasks.set(execution.getResult().getTask());
+      if (!isFirst) {
+        // To undo an ancestor, ninja would repeat this edge.
+        withheldTasks.or(findAncestors(execution));
+      }
       return;
     }
-    boolean isFirst = isFirstExecution(execution.getEdge());
     if (isFirst && finding.get().kind() == Kind.OVERWRITE) {
       return;
     }
-    boolean isKept = isFirst && (isAlwaysDirty(execution) || willNinjaAccept(execution, results));
+    boolean isKept = isFirst && (isAlwaysDirty(execution) || willNinjaAccept(execution));
     discardsRun |= !isKept;
+    localTasks.or(findAncestors(execution));
     String path = finding.get().path();
     boolean isDeleted = execution.findOutput(path).filter(FileEntry::getDeleted).isPresent();
     localEdges.add(
@@ -174,7 +197,10 @@ public final class StatefulEdges {
       if (before.isEmpty() || isBookkeeping(path)) {
         continue;
       }
-      if (execution.modifiesFile(before.get(), output)) {
+      if (execution.modifiesFile(
+          before.get(),
+          output,
+          execution.getDeclaredPaths().contains(path) && hasSameInputs(execution))) {
         String reason =
             execution.ownsPath(path)
                 ? "updates its earlier output " + path
@@ -265,20 +291,13 @@ public final class StatefulEdges {
    * logged. It would repeat an ancestor that was skipped only because of its content, and then the
    * edge.
    */
-  private boolean willNinjaAccept(EdgeExecution execution, List<StagedResult> results)
-      throws IOException {
+  private boolean willNinjaAccept(EdgeExecution execution) throws IOException {
     if (execution.findExternalEffect().isPresent()
         || !ninja.canRecordExecutions()
         || !context.isGraphOfRun()) {
       return false;
     }
-    BitSet ancestors = new BitSet();
-    ancestors.set(execution.getResult().getTask());
-    for (StagedResult staged : results.reversed()) {
-      if (ancestors.get(staged.result().getTask())) {
-        staged.result().getDependenciesList().forEach(ancestors::set);
-      }
-    }
+    BitSet ancestors = findAncestors(execution);
     BitSet changedTasks = new BitSet();
     for (StagedResult staged : results) {
       EdgeResult result = staged.result();
@@ -294,6 +313,46 @@ public final class StatefulEdges {
         return false;
       }
       changedTasks.set(result.getTask(), hasChangedAncestor || result.getOutputsCount() > 0);
+    }
+    return true;
+  }
+
+  /** The result includes the task of {@code execution}. */
+  private BitSet findAncestors(EdgeExecution execution) {
+    BitSet ancestors = new BitSet();
+    ancestors.set(execution.getResult().getTask());
+    for (StagedResult staged : results.reversed()) {
+      if (ancestors.get(staged.result().getTask())) {
+        staged.result().getDependenciesList().forEach(ancestors::set);
+      }
+    }
+    return ancestors;
+  }
+
+  /**
+   * Returns whether neither {@code ninja} nor the edge's record has a reason for {@code execution}.
+   * Without a record, only the changes of this run are known.
+   */
+  private boolean hasSameInputs(EdgeExecution execution) throws IOException {
+    BuildEdge edge = execution.getEdge();
+    if (execution.isCompilation()
+        || execution.getStaged().isDebugResult()
+        || !ninja.isUpToDate(edge)) {
+      return false;
+    }
+    Optional<EdgeRecord> record = context.history().findRecord(edge.getName());
+    if (record.isPresent()) {
+      return record.get().hasObservations()
+          && record.get().getRecipeHash().equals(execution.getResult().getEdge().getRecipeHash())
+          && Observations.findDifference(context.history().listObservations(record.get()), current)
+              .isEmpty();
+    }
+    for (String path : execution.listReadFiles()) {
+      Optional<FileEntry> file = findFile(current, path);
+      if (file.isPresent()
+          && findFile(submitted, path).filter(old -> hasSameContent(old, file.get())).isEmpty()) {
+        return false;
+      }
     }
     return true;
   }

@@ -322,7 +322,7 @@ public final class NinjaBuild {
     RunPublication publication =
         earlier.createPublication(client, run, downloader, mixed, submittedFiles);
     if (publication.getStatefulEdges().discardsRun()) {
-      localEdges.addEdges(publication.getStatefulEdges().listLocalEdges());
+      publication.getStatefulEdges().saveLocalEdges();
     } else if (!publication.getPublisher().hasConflicts()) {
       printLine.accept("Writing the outputs of run " + run + ", whose command was interrupted");
       earlier.publishResults(publication, mixed, submittedFiles, () -> {});
@@ -405,7 +405,7 @@ public final class NinjaBuild {
       publication.getPublisher().checkConflicts();
     }
     List<LocalEdge> edges = publication.getStatefulEdges().listLocalEdges();
-    localEdges.addEdges(edges);
+    publication.getStatefulEdges().saveLocalEdges();
     String message =
         "No output of run %s was written, because these edges are left to ninja: %s"
             .formatted(run, LocalEdges.describeEdges(edges));

@@ -174,7 +174,11 @@ final class RunPlanner {
             .setBuildDirectory(graph.getBuildDirectory().toString())
             .addAllRoots(scan.roots())
             .addAllManifestInputs(
-                ManifestRegenerator.listClientInputs(graph, localPlan.listEarlySources()))
+                ManifestRegenerator.listClientInputs(
+                    graph,
+                    localPlan.listEarlySources(history).stream()
+                        .filter(path -> !view.isHostPath(path))
+                        .toList()))
             .setHasWaitingClient(!options.modes().contains(BuildOptions.Mode.DETACHED))
             .addAllScratchGlobs(ScratchGlobs.listGlobs(tests.isPresent()))
             .build();

@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -10,11 +11,13 @@ import dev.freezeframe.protocol.BuildState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster and the {@code ninja} of this machine share one build directory. */
@@ -235,6 +238,137 @@ class NinjaLocalEdgesIT {
 
     project.runScript("echo a > source; rm build/patched");
     project.buildTargets();
+    assertThat(project.resolveOutput("product")).hasContent("patched-a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cat ../source >> log, restat = 1, 1",
+    "cat ../source >> log; echo log: > log.d, depfile = log.d, 1",
+    "count=$$(cat log); echo $${count}a > log, restat = 1, 0"
+  })
+  void edgeThatExtendsItsDeclaredOutputIsLeftToNinja(String command, String variable, int editCount)
+      throws IOException {
+    project.writeManifest("build log: sh\n  c = %s\n  %s\n".formatted(command, variable));
+    project.buildTargets();
+    project.writeFile("source", "a\n" + "b\n".repeat(editCount));
+
+    project.expectSourcesOfNinja("--rebuild");
+
+    assertThat(project.resolveOutput("log")).hasContent("a");
+  }
+
+  @Test
+  void counterOfNinjaIsNotIncrementedAgain() throws IOException {
+    project.writeManifest("build log: sh\n  c = n=$$(cat log); echo $${n}a > log\n  restat = 1\n");
+    project.runScript("ninja -C build");
+
+    project.expectSourcesOfNinja();
+
+    assertThat(project.resolveOutput("log")).hasContent("a");
+  }
+
+  @Test
+  @KnownIssue("restat-counter-follows-undeclared-input")
+  void counterIgnoresAnUndeclaredInput() throws IOException {
+    project.writeManifest(
+        "build log: sh\n  c = n=$$(cat log); echo $$n$$(cat ../source) > log\n  restat = 1\n");
+    project.buildTargets();
+    project.writeFile("source", "b");
+
+    project.runNinja().expectSuccess();
+
+    assertThat(project.resolveOutput("log")).hasContent("a");
+  }
+
+  @Test
+  void overrideOfAnAncestorRepeatsNoPatchOfNinja() throws IOException {
+    project.writeManifest(PATCH_EDGES);
+    project.runScript("ninja -C build");
+    TestRun run = project.submitPaused();
+    run.runJson("restart", "tool", "--command", "echo debug > tool");
+    project.resumeAndAttach(run);
+    assertThat(project.resolveWithheldOutput("tool")).hasContent("debug");
+
+    project.runScript("ninja -C build");
+
+    assertThat(project.resolveOutput("product")).hasContent("patched-a");
+  }
+
+  @Test
+  @KnownIssue("unobserved-patch-of-ninja-is-repeated")
+  void datedAncestorRepeatsNoPatchOfNinja() throws IOException {
+    project.writeManifest(PATCH_EDGES.replace("cp ../tool.in tool", "date +%N > tool"));
+    project.runScript("ninja -C build");
+    project.runNinja("tool").expectSuccess();
+
+    project.runNinja().expectSuccess();
+
+    assertThat(project.resolveOutput("product")).hasContent("patched-a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "ninja -C build"})
+  void replacementOfAFileThatALocalEdgeReadsIsRefused(String firstBuild) throws IOException {
+    project.runScript("touch main.c value.h script settings unrelated");
+    project.writeFile("main.c", "#include \"value.h\"\n");
+    project.writeManifest(
+        """
+        build main.o: cc ../main.c
+        build tool: sh main.o
+          c = cat ../settings > tool
+        build patched: sh tool
+          c = cat ../script && echo patch >> ../source && touch patched
+        build product: sh patched
+          c = cat ../source ../unrelated > product
+        """);
+    project.runScript(firstBuild);
+    project.buildTargets();
+    Files.delete(project.resolveOutput("product"));
+    Path replacement = project.writeFile("replacement", "replaced");
+    TestRun run = project.submitPaused();
+
+    for (String name : List.of("value.h", "settings", "script")) {
+      CommandResult result =
+          run.runCommand("restart", "product", "--source", name + "=" + replacement);
+      assertThat(result.exitCode()).isNotZero();
+      assertThat(result.stdout()).contains(name + " is an input of", "left to ninja");
+    }
+    run.runJson("restart", "product", "--source", "source=" + replacement);
+    project.resumeAndAttach(run);
+    assertThat(project.resolveOutput("product")).hasContent("replaced");
+  }
+
+  @Test
+  void variableOverwritesNoEditInADirectoryOfAnEarlierRelease() throws IOException {
+    project.writeManifest("build stamp: sh\n  c = echo original > ../source && touch stamp\n");
+    project.buildTargets();
+    Path stateFile = project.resolveOutput(".freezeframe-ninja/state");
+    BuildState state = BuildState.parseFrom(Files.readAllBytes(stateFile));
+    Files.write(stateFile, state.toBuilder().setFormatVersion(3).build().toByteArray());
+    Files.delete(project.resolveOutput(".ninja_log"));
+    Path source = project.writeFile("source", "edited");
+
+    assertThat(project.runNinja("--env", "NAME=value").expectExitCode(1).stdout())
+        .contains(source.toString());
+
+    assertThat(source).hasContent("edited");
+  }
+
+  @Test
+  void ninjaThatIsInstalledAfterTheFirstBuildRepeatsNoPatch() throws IOException {
+    project.writeManifest(PATCH_EDGES);
+    Path programDirectory = cluster.createDirectory("programs");
+    Files.createSymbolicLink(programDirectory.resolve("ninja"), Path.of("/bin/false"));
+    cluster
+        .getCli()
+        .withEnvironment("PATH", programDirectory + ":" + System.getenv("PATH"))
+        .run("ninja", "-C", project.getBuildDirectory())
+        .expectSuccess();
+
+    project.buildTargets();
+
+    expectNoWorkForNinja();
     assertThat(project.resolveOutput("product")).hasContent("patched-a");
   }
 

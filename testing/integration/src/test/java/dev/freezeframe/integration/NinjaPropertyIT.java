@@ -7,6 +7,7 @@ import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.protocol.ShellQuoting;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,6 +70,26 @@ class NinjaPropertyIT {
         events.add(random.nextInt(3) == 0 ? model.editBuild() : model.editSource());
       }
     }
+    if (model.hasUndeclaredOutputs()) {
+      checkDamagedUndeclaredOutput(model);
+    }
+  }
+
+  /** Such a file may be an edit, so its edge is left to {@code ninja} until it is deleted. */
+  private void checkDamagedUndeclaredOutput(RandomNinjaProject model) throws IOException {
+    project.buildTargets();
+    String name = logChoice(model.damageUndeclaredOutput());
+    NinjaProject twin = new NinjaProject(cluster);
+    project.runScript(
+        "cp -a . %1$s && ninja -C %1$s/build"
+            .formatted(ShellQuoting.quoteWord(twin.directory().toString())));
+
+    assertThat(project.runNinja().expectSuccess().stderr()).contains(name);
+    assertThat(project.resolveOutput(name)).hasSameTextualContentAs(twin.resolveOutput(name));
+
+    Files.delete(project.resolveOutput(name));
+    project.buildTargets();
+    expectOutputsOf(copySources());
   }
 
   private void performStep(Step step, RandomNinjaProject model) throws IOException {

@@ -464,7 +464,7 @@ class NinjaSourceEditsIT {
   void declaredOutputOfAnotherBranchIsGeneratedAgain() throws IOException {
     Path config = writeOutputOfAnotherBranch();
 
-    project.buildTargets();
+    project.expectSourcesOfNinja();
 
     assertThat(config).hasContent("main");
   }

@@ -113,7 +113,7 @@ final class RandomNinjaProject {
       writeManifest();
       return "change the command of " + edge.name();
     }
-    // Touching a stamp would not repair it, and an edit of an undeclared output is kept.
+    // Touching a stamp would not repair it. See damageUndeclaredOutput for the target of a link.
     if (random.nextBoolean()
         && Files.isRegularFile(output, NOFOLLOW_LINKS)
         && Files.size(output) > 0) {
@@ -122,6 +122,23 @@ final class RandomNinjaProject {
     }
     LocalFiles.deleteRecursively(output);
     return "delete " + edge.name();
+  }
+
+  /** Returns the name of the file, which is beside the output of its edge. */
+  String damageUndeclaredOutput() throws IOException {
+    String name =
+        choose(
+                    edges.stream()
+                        .filter(edge -> WRITERS.get(edge.writerIndex()).contains(".side"))
+                        .toList())
+                .name()
+            + ".side";
+    Files.writeString(project.resolveOutput(name), "damaged");
+    return name;
+  }
+
+  boolean hasUndeclaredOutputs() {
+    return edges.stream().anyMatch(edge -> WRITERS.get(edge.writerIndex()).contains(".side"));
   }
 
   String createContent() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Turns the accesses of a task that has ended into observations of the files it started with. */
 final class ObservationCollector {
@@ -112,9 +113,9 @@ final class ObservationCollector {
         answerQuestion(entry.getKey(), group.getKey(), entry.getValue(), observations);
       }
     }
-    hostChanges
-        .findLastingWrite()
-        .ifPresent(
+    Stream.concat(
+            hostChanges.findLastingWrite().stream(), replacedFiles.listUpdatedFiles().stream())
+        .forEach(
             path ->
                 observations.add(
                     Observation.newBuilder()

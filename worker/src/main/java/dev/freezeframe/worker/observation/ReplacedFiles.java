@@ -1,7 +1,10 @@
 package dev.freezeframe.worker.observation;
 
+import dev.freezeframe.protocol.FileEntry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -17,6 +20,11 @@ final class ReplacedFiles {
 
   private final Set<String> replacedPaths = new HashSet<>();
 
+  private final Set<String> modifiedPaths = new HashSet<>();
+
+  /** The task has deleted, truncated or renamed over these paths, possibly after reading them. */
+  private final Set<String> discardedPaths = new HashSet<>();
+
   ReplacedFiles(InitialFiles files) {
     this.files = files;
   }
@@ -30,19 +38,38 @@ final class ReplacedFiles {
       case INSPECT -> inspectedPaths.add(path);
       case READ, EXECUTE -> readPaths.add(path);
       case READ_TREE -> readPaths.add(path + "/");
-      case DELETE, START_EMPTY -> addReplacement(path);
+      case DELETE, START_EMPTY -> {
+        discardedPaths.add(path);
+        addReplacement(path);
+      }
       case OVERWRITE, MOVE, START_EMPTY_AFTER_TEST -> {
+        discardedPaths.add(path);
         // "test -e FILE || generate >FILE" would have kept an existing file.
         if (!inspectedPaths.contains(path) || files.selectView(path).findEntry(path).isPresent()) {
           addReplacement(path);
         }
       }
-      case LIST, MODIFY, CREATE_DIRECTORY, CREATE_LINK -> {}
+      case MODIFY -> modifiedPaths.add(path);
+      case LIST, CREATE_DIRECTORY, CREATE_LINK -> {}
     }
   }
 
   Set<String> getPaths() {
     return replacedPaths;
+  }
+
+  /** Returns the initial files that the task has written in place, as {@code >>} does. */
+  List<String> listUpdatedFiles() throws IOException {
+    List<String> paths = new ArrayList<>();
+    for (String path : modifiedPaths) {
+      if (!discardedPaths.contains(path)
+          && !files.isOmitted(path)
+          && !files.isBelowLink(path)
+          && files.selectView(path).findEntry(path).filter(FileEntry::hasFile).isPresent()) {
+        paths.add(path);
+      }
+    }
+    return paths;
   }
 
   private void addReplacement(String path) {

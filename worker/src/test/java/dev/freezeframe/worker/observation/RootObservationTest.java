@@ -63,10 +63,11 @@ class RootObservationTest {
         arguments("! cat loop dangling", "SYMLINK loop, SYMLINK dangling, ABSENT gone"),
         arguments("./script", "EXECUTABLE script, EXECUTABLE shell"),
         arguments("echo >a; echo >d/new", "DIRECTORY d"),
-        arguments("echo >>a; echo 1<>b", "FILE a, FILE b"),
+        arguments("echo >>a; echo 1<>b", "FILE a, WRITE a, FILE b, WRITE b"),
+        arguments("cat a; : >a; echo >>a", "FILE a"),
         arguments("set -C; echo >new", "ABSENT new"),
         arguments("unlink a; rmdir empty", "FILE a, LISTING empty, DIRECTORY empty"),
-        arguments("chmod +x a", "FILE a"),
+        arguments("chmod +x a", "FILE a, WRITE a"),
         arguments("link a new", "FILE a, ABSENT new"),
         arguments("cat /proc/self/cwd/a /proc/$$/cwd/b", "FILE a, FILE b"),
         arguments("exec 5<d; cat /dev/fd/5/f", "DIRECTORY d, FILE d/f"));

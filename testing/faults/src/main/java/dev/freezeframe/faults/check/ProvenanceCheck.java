@@ -3,6 +3,7 @@ package dev.freezeframe.faults.check;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.freezeframe.faults.history.Activity;
+import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.UndeclaredOutputs;
 import dev.freezeframe.faults.history.Execution;
@@ -10,6 +11,8 @@ import dev.freezeframe.faults.history.Stamp;
 import dev.freezeframe.faults.history.TaskSpec;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** P6: no output mixes two versions of an input, and final outputs come from final inputs. */
 final class ProvenanceCheck extends RunCheck {
@@ -30,13 +33,38 @@ final class ProvenanceCheck extends RunCheck {
     for (TaskSpec task : run.getSubmission().tasks()) {
       run.findFinalExecution(task.name()).ifPresent(execution -> checkFinalInputs(task, execution));
     }
-    for (UndeclaredOutputs outputs : run.listEvents(UndeclaredOutputs.class)) {
-      expectThat(
-          run.hasFinalArtifacts(outputs.artifacts()),
-          "the undeclared outputs in the build directory are %s, expected those of the final attempts",
-          outputs.artifacts());
-      report.addCount("undeclared outputs verified", outputs.artifacts().size());
+    run.listEvents(UndeclaredOutputs.class).forEach(this::checkUndeclaredOutputs);
+  }
+
+  /** Each final attempt has one, which is withheld if and only if it has a debugging change. */
+  private void checkUndeclaredOutputs(UndeclaredOutputs outputs) {
+    List<Artifact> artifacts =
+        Stream.concat(outputs.published().stream(), outputs.withheld().stream()).toList();
+    expectThat(
+        run.hasFinalArtifacts(artifacts),
+        "the undeclared outputs in the build directory are %s, expected those of the final attempts",
+        artifacts);
+    Set<Artifact> withheld = Set.copyOf(outputs.withheld());
+    for (Artifact artifact : artifacts) {
+      run.findExecution(artifact.attempt())
+          .ifPresent(
+              execution ->
+                  expectThat(
+                      withheld.contains(artifact) == hasDebuggingChange(execution),
+                      "the undeclared output of %s is %s",
+                      artifact.attempt(),
+                      withheld.contains(artifact)
+                          ? "withheld without a debugging change"
+                          : "published with a debugging change"));
     }
+    report.addCount("undeclared outputs verified", artifacts.size());
+  }
+
+  /** The only such change of these builds is a replaced source. */
+  private boolean hasDebuggingChange(Execution execution) {
+    return Graphs.findReachable(List.of(execution.stamp()), this::findInputs).stream()
+        .map(Stamp::attempt)
+        .anyMatch(attempt -> TaskSpec.isSource(attempt.task()) && attempt.number() > 0);
   }
 
   /** Applies to every attempt, since a client can download an output before it is superseded. */

@@ -205,8 +205,11 @@ public sealed interface Event {
 
   /**
    * The undeclared copies of outputs that {@code freezeframe ninja} left in the build directory.
+   *
+   * @param withheld those that it put in its state directory instead
    */
-  record UndeclaredOutputs(String run, List<Artifact> artifacts) implements OfRun {}
+  record UndeclaredOutputs(String run, List<Artifact> published, List<Artifact> withheld)
+      implements OfRun {}
 
   /** The reply to {@code delete}. */
   record DeletionReply(String run, Interval time, boolean accepted) implements OfRun {}

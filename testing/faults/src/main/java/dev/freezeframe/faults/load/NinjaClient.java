@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -133,20 +132,18 @@ public final class NinjaClient implements AutoCloseable {
 
     Set<String> taskNames = run.getTasks().stream().map(TaskSpec::name).collect(toSet());
     run.recordCompletion(() -> ArtifactReader.readArtifacts(buildDirectory, taskNames::contains));
-    // The copies of the attempts that an override has affected are withheld.
-    List<Artifact> copies = new ArrayList<>();
-    for (Path directory :
-        List.of(
-            copyDirectory,
-            buildDirectory
-                .resolve(".freezeframe-ninja/withheld")
-                .resolve(FileLayout.NINJA.copyPrefix))) {
-      if (Files.exists(directory)) {
-        copies.addAll(ArtifactReader.readArtifacts(directory, _ -> true));
-      }
-    }
-    driver.getLog().appendEvent(new UndeclaredOutputs(run.getId(), copies));
+    Path withheldDirectory =
+        buildDirectory.resolve(".freezeframe-ninja/withheld").resolve(FileLayout.NINJA.copyPrefix);
+    driver
+        .getLog()
+        .appendEvent(
+            new UndeclaredOutputs(
+                run.getId(), readCopies(copyDirectory), readCopies(withheldDirectory)));
     run.requestDeletion();
+  }
+
+  private static List<Artifact> readCopies(Path directory) throws IOException {
+    return Files.exists(directory) ? ArtifactReader.readArtifacts(directory, _ -> true) : List.of();
   }
 
   /** Repeats the command while the cluster is unreachable. */

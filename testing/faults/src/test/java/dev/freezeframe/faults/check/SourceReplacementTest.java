@@ -20,7 +20,7 @@ class SourceReplacementTest extends SampleHistoryFixture {
 
   @Test
   void acceptsCorrectBuild() throws IOException {
-    putUndeclaredOutputs("link.1.31", "other.1.41", "sink.2.22", "source.2.12");
+    putUndeclaredOutputs("other.1.41 sink.2.22", "link.1.31 source.2.12");
     expectNoViolation();
   }
 
@@ -45,14 +45,26 @@ class SourceReplacementTest extends SampleHistoryFixture {
 
   @Test
   void detectsUndeclaredOutputOfSupersededAttempt() throws IOException {
-    putUndeclaredOutputs("link.1.31", "other.1.41", "sink.2.22", "source.1.11", "source.2.12");
+    putUndeclaredOutputs("other.1.41 sink.2.22 source.1.11", "link.1.31 source.2.12");
     expectViolation(P6_SUPERSEDED_OUTPUTS, "the undeclared outputs");
   }
 
   @Test
   void detectsMissingUndeclaredOutput() throws IOException {
-    putUndeclaredOutputs("link.1.31", "other.1.41", "sink.2.22");
+    putUndeclaredOutputs("other.1.41 sink.2.22", "link.1.31");
     expectViolation(P6_SUPERSEDED_OUTPUTS, "the undeclared outputs");
+  }
+
+  @Test
+  void detectsWithheldOutputOfRegularAttempt() throws IOException {
+    putUndeclaredOutputs("sink.2.22", "link.1.31 other.1.41 source.2.12");
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "other#1 is withheld without a debugging change");
+  }
+
+  @Test
+  void detectsPublishedOutputOfReplacedHeader() throws IOException {
+    putUndeclaredOutputs("link.1.31 other.1.41 sink.2.22", "source.2.12");
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "link#1 is published with a debugging change");
   }
 
   @Test
@@ -80,9 +92,12 @@ class SourceReplacementTest extends SampleHistoryFixture {
     history.rerunUnrelatedTask();
   }
 
-  private void putUndeclaredOutputs(String... stamps) {
+  private void putUndeclaredOutputs(String publishedStamps, String withheldStamps) {
     history.events.put(
         "undeclared outputs",
-        new UndeclaredOutputs(SampleHistory.RUN, history.createArtifacts(stamps)));
+        new UndeclaredOutputs(
+            SampleHistory.RUN,
+            history.createArtifacts(publishedStamps.split(" ")),
+            history.createArtifacts(withheldStamps.split(" "))));
   }
 }
