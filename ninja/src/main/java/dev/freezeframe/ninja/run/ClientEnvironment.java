@@ -39,10 +39,10 @@ public record ClientEnvironment(Map<String, String> variables) {
           "RUSTFLAGS",
           "GOFLAGS");
 
-  /** A task's worker or shell, or this client's launcher, sets these. */
+  /** A task's worker or shell, or this client's launcher, sets these. A task has its own /tmp. */
   private static final Pattern PROVIDED_NAME =
       Pattern.compile(
-          "PATH|PWD|OLDPWD|SHLVL|_|LC_ALL|PYTHONDONTWRITEBYTECODE|SCCACHE_SERVER_UDS|FREEZEFRAME_\\w+");
+          "PATH|TMPDIR|PWD|OLDPWD|SHLVL|_|LC_ALL|PYTHONDONTWRITEBYTECODE|SCCACHE_SERVER_UDS|FREEZEFRAME_\\w+");
 
   private static final Pattern REFERENCE = Pattern.compile("\\$\\{?([A-Za-z_]\\w*)");
 

@@ -14,7 +14,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClientEnvironmentTest {
   private static final ClientEnvironment CLIENT =
       new ClientEnvironment(
-          Map.of("SOURCE_DATE_EPOCH", "7", "VERSION", "1.2", "TOKEN", "secret", "PATH", "/bin"));
+          Map.of(
+              "SOURCE_DATE_EPOCH",
+              "7",
+              "VERSION",
+              "1.2",
+              "TOKEN",
+              "secret",
+              "PATH",
+              "/bin",
+              "TMPDIR",
+              "/var/tmp"));
 
   @Test
   void passesToolchainVariablesAndNamedOnes() {
@@ -40,7 +50,7 @@ class ClientEnvironmentTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "echo $SOURCE_DATE_EPOCH $PATH $UNSET",
+        "echo $SOURCE_DATE_EPOCH $PATH $UNSET ${TMPDIR:-/tmp}",
         "VERSION=3; echo $VERSION",
         "for VERSION in 1 2; do echo $VERSION; done"
       })
