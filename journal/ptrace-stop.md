@@ -100,3 +100,25 @@ acknowledge without waiting for the cut backup, and neither lets inspections yie
 
 Every freeze of over 400 ms was among the first 16. Two smaller runs with as many tasks per worker, of 120 and 500 pauses, passed their checks.
 In one of them the tracers used 18% of a worker's CPU time, the supervisor 20%, the inspections 13%, and the task sockets and connections 38%.
+
+### Where the 3,000-task freeze spends its time
+
+The same load on a 32-core machine, with the acknowledgement that waits for no copy. `perf` sampled all cores at 1 kHz during 20 pauses, whose median
+was 98 ms; 80 pauses before them, without `perf`, had 106 ms, and the first two took 687 and 734. One run, on a contended host.
+
+| Between the request and the reply | CPU ms per freeze |
+| --- | --- |
+| Tracer threads in the kernel | 1,350 |
+| Tracer threads in Java | 519 |
+| The tasks, to reach their traps | 210 |
+| Control thread | 148 |
+| Supervisor | 161 |
+| Channel connections and task sockets | 253 |
+| Idle | 454 |
+
+From 20 to 60 ms the tracers have three quarters of all cores, so the machine is busy, at 0.6 ms per task. 355 ms of all samples are in the slow path of a spin lock or at the
+release of a write lock. That fits the machine-wide `tasklist_lock`, which every attach takes for writing, but no call graph confirmed it. No other function stands out.
+
+Lengthening the first wait for a trap with the number of concurrent stops was tried, to save the rounds that only raise priorities. It could not be judged:
+five of the six runs, on both sides, ended in a pause that was still partial after 2 s. In each, the missing tasks were in their second to fifth attempt,
+so the graph was being rerun. The change was dropped, and the comparison has to be repeated once pauses and held calls discard nothing.
