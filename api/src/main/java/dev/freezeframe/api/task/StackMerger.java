@@ -49,7 +49,7 @@ public final class StackMerger {
       for (Backtrace.ThreadBacktrace thread : process.threads()) {
         Threads threads =
             threadsByStack.computeIfAbsent(
-                listFunctions(thread), _ -> new Threads(new TreeSet<>(), new TreeMap<>()));
+                listFunctions(thread, program), _ -> new Threads(new TreeSet<>(), new TreeMap<>()));
         threads.programs().add(program);
         threads.countsByTask().merge(backtrace.task(), 1, Integer::sum);
       }
@@ -87,10 +87,10 @@ public final class StackMerger {
             : null);
   }
 
-  private static List<String> listFunctions(Backtrace.ThreadBacktrace thread) {
+  private static List<String> listFunctions(Backtrace.ThreadBacktrace thread, String program) {
     List<String> functions = new ArrayList<>();
     for (String frame : thread.frames().reversed()) {
-      String function = parseFunction(frame);
+      String function = parseFunction(frame, program);
       if (functions.isEmpty() || !functions.getLast().equals(function)) {
         functions.add(function);
       }
@@ -99,12 +99,14 @@ public final class StackMerger {
   }
 
   /** Drops the address, arguments and line, which differ between tasks that do the same. */
-  private static String parseFunction(String frame) {
+  private static String parseFunction(String frame, String program) {
     Matcher matcher = FUNCTION.matcher(frame);
     String function = matcher.matches() ? matcher.group(1) : frame;
-    return function.equals(UNKNOWN_FUNCTION) && frame.contains(" from /")
-        ? function + " in " + getFileName(frame)
-        : function;
+    if (!function.equals(UNKNOWN_FUNCTION)) {
+      return function;
+    }
+    // Otherwise all stripped programs that wait in one library call would have the same stack.
+    return function + " in " + (frame.contains(" from /") ? getFileName(frame) : program);
   }
 
   private static String getFileName(String path) {

@@ -41,10 +41,12 @@ class StackTreeTextTest {
         "#0  0x01 in std::function<void ()>::operator()() const (this=0x7) at f.h:1",
         "#1  0x02 in (anonymous namespace)::run(int) ()",
         "#2  <signal handler called>",
-        "#3  0x03 in ?? () from /lib/libc.so.6");
+        "#3  0x03 in ?? () from /lib/libc.so.6",
+        "#4  0x04 in ?? ()");
 
     assertThat(merger.buildResult(2).stacks().getFirst().functions())
         .containsExactly(
+            "?? in tool",
             "?? in libc.so.6",
             "<signal handler called>",
             "(anonymous namespace)::run(int)",
