@@ -49,6 +49,9 @@ public final class CoreFile {
 
   /** Refuses a file that is damaged, of another kind or of a later version. */
   public static CoreDump readFile(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw createRefusal(file, "is a directory, not a core file");
+    }
     try (InputStream content = Files.newInputStream(file);
         InputStream input = new GZIPInputStream(content, BUFFER_BYTES);
         JsonParser json = Json.getMapper().createParser(input)) {

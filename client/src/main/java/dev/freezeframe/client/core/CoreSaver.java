@@ -82,7 +82,8 @@ public final class CoreSaver {
     if (Files.exists(target) && !Files.isRegularFile(target, LinkOption.NOFOLLOW_LINKS)) {
       throw new ClientException(ClientException.Kind.REFUSED, file + " is not a regular file");
     }
-    Path temporary = Files.createTempFile(target.getParent(), ".freezeframe-core-", "");
+    Path temporary =
+        Files.createTempFile(Files.createDirectories(target.getParent()), ".freezeframe-core-", "");
     try {
       CoreDump.Details details = collectDetails();
       RunStatus status = details.status();

@@ -41,6 +41,7 @@ class CoreFileTest {
     byte[] later =
         compressText(readVersion1().replace("\"format_version\":1", "\"format_version\":2"));
 
+    assertThatThrownBy(() -> CoreFile.readFile(directory)).hasMessageContaining("is a directory");
     assertThatThrownBy(() -> readFile(later)).hasMessageContaining("has format version 2");
     assertThatThrownBy(() -> readFile(compressText("{}"))).hasMessageContaining("not a core file");
     assertThatThrownBy(() -> readFile("tasks: {}".getBytes(UTF_8)))
