@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param stage not_started, executing or exited; null if the attempt's worker did not answer
  * @param live whether the values were read while the task could run, instead of from a cut
  * @param complete false if the processes, variables and counters could not be read
+ * @param fromCopy whether the values come from a copy of the cut, because the attempt's worker did
+ *     not supply them. A copy has no processes.
  * @param waitingCalls the blocking calls that the task is in: connect, receive or safepoint:LABEL
  * @param sent the number of messages sent, by receiver
  * @param received the number of messages received, by sender; senders with none are omitted
@@ -25,6 +27,7 @@ public record TaskInspection(
     long epoch,
     boolean live,
     boolean complete,
+    boolean fromCopy,
     @Nullable String stage,
     String command,
     Map<String, String> env,

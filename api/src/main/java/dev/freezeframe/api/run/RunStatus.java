@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The status of a run, which is also the reply to every command.
  *
+ * @param lostTasks the tasks of a paused run that are known to be dead
+ * @param unreachableWorkers the workers of a paused run that do not answer
+ * @param cutReplicated whether the run is paused and all of its cut has two copies
  * @param taskCounts has an entry for every state
  * @param open whether tasks can be appended, so that the run does not end until it is closed
  * @param elapsedMs the time that the run has been running, paused time excluded
@@ -28,6 +31,9 @@ public record RunStatus(
     long epoch,
     RunState state,
     List<MissingTask> missingTasks,
+    List<LostTask> lostTasks,
+    List<UnreachableWorker> unreachableWorkers,
+    boolean cutReplicated,
     List<Hit> breakpointHits,
     @Nullable String pausedBy,
     @Nullable String pauseReason,
@@ -51,6 +57,12 @@ public record RunStatus(
 
   /** A live attempt that has not acknowledged the current epoch. */
   public record MissingTask(String task, int attempt, String worker, String reason) {}
+
+  /** An attempt that is known to be dead. The task runs again after a resume. */
+  public record LostTask(String task, int attempt, String worker) {}
+
+  /** A worker whose {@code taskCount} live tasks can be neither stepped nor entered. */
+  public record UnreachableWorker(String worker, int taskCount) {}
 
   /**
    * A task that is held at a breakpoint. The components from {@code cause} on are present once its

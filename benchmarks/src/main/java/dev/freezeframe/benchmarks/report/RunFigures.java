@@ -68,6 +68,10 @@ public final class RunFigures {
     Figures split = figures.getSection("split");
     split.putDistribution("leader_total_ms", timings, FreezeTimingInfo::totalMs);
     split.putDistribution("pause_commit_ms", timings, FreezeTimingInfo::pauseCommitMs);
+    split.putDistribution(
+        "acknowledgement_p50_ms", timings, FreezeTimingInfo::acknowledgementP50Ms);
+    split.putDistribution(
+        "acknowledgement_p90_ms", timings, FreezeTimingInfo::acknowledgementP90Ms);
     split.putDistribution("acknowledgement_ms", timings, FreezeTimingInfo::acknowledgementMs);
     split.putDistribution("frozen_commit_ms", timings, FreezeTimingInfo::frozenCommitMs);
     List<FreezeTimingInfo.SlowTask> slowest =
@@ -76,7 +80,7 @@ public final class RunFigures {
     split.putDistribution("slowest_safepoint_ms", slowest, FreezeTimingInfo.SlowTask::safepointMs);
     split.putDistribution(
         "slowest_confirmation_ms", slowest, FreezeTimingInfo.SlowTask::confirmationMs);
-    split.putDistribution("slowest_recording_ms", slowest, FreezeTimingInfo.SlowTask::recordingMs);
+
     slowest.stream()
         .collect(Collectors.groupingBy(FreezeTimingInfo.SlowTask::worker, Collectors.counting()))
         .entrySet()

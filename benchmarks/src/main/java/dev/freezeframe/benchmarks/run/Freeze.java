@@ -34,14 +34,13 @@ public record Freeze(double latencyMs, long replyTimeMs, Optional<RunStatus> fro
   }
 
   private static String describeTask(FreezeTimingInfo.SlowTask task) {
-    return "; %s on %s: network %.0f, safepoint %.0f, confirmation %.0f, recording %.0f"
+    return "; %s on %s: network %.0f, safepoint %.0f, confirmation %.0f"
         .formatted(
             task.task(),
             task.worker(),
             task.networkMs(),
             task.safepointMs(),
-            task.confirmationMs(),
-            task.recordingMs());
+            task.confirmationMs());
   }
 
   public boolean isMiss() {

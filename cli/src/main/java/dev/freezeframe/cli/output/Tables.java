@@ -180,8 +180,7 @@ public final class Tables {
 
   public static List<String> formatFreezeTiming(FreezeTimingInfo timing) {
     Table table =
-        new Table(
-            "SLOWEST TASK", "WORKER", "TOTAL", "NETWORK", "SAFEPOINT", "CONFIRMATION", "RECORDING");
+        new Table("SLOWEST TASK", "WORKER", "TOTAL", "NETWORK", "SAFEPOINT", "CONFIRMATION");
     for (FreezeTimingInfo.SlowTask task : timing.slowestTasks()) {
       table.addRow(
           task.task(),
@@ -189,16 +188,17 @@ public final class Tables {
           formatFractionalMs(task.totalMs()),
           formatFractionalMs(task.networkMs()),
           formatFractionalMs(task.safepointMs()),
-          formatFractionalMs(task.confirmationMs()),
-          formatFractionalMs(task.recordingMs()));
+          formatFractionalMs(task.confirmationMs()));
     }
     List<String> lines = new ArrayList<>();
     lines.add(
-        "Freeze time: %s = pause commit %s + acknowledgements %s + frozen commit %s"
+        "Freeze time: %s = pause commit %s + acknowledgements %s (half %s, 90%% %s) + frozen commit %s"
             .formatted(
                 formatFractionalMs(timing.totalMs()),
                 formatFractionalMs(timing.pauseCommitMs()),
                 formatFractionalMs(timing.acknowledgementMs()),
+                formatFractionalMs(timing.acknowledgementP50Ms()),
+                formatFractionalMs(timing.acknowledgementP90Ms()),
                 formatFractionalMs(timing.frozenCommitMs())));
     if (!timing.slowestTasks().isEmpty()) {
       lines.addAll(Lines.indentLines(table.formatLines()));

@@ -3,6 +3,7 @@ package dev.freezeframe.client.text;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.freezeframe.api.run.HistoryEntry;
+import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskStatus;
 import java.util.ArrayList;
@@ -27,6 +28,19 @@ public final class StatusText {
     }
     lines.addAll(
         Lines.formatSection("Not frozen", status.missingTasks(), StatusText::formatMissingTask));
+    lines.addAll(
+        Lines.formatSection(
+            "Lost",
+            status.lostTasks(),
+            lost -> formatAttempt(lost.task(), lost.attempt()) + " on " + lost.worker()));
+    lines.addAll(
+        Lines.formatSection(
+            "Workers that do not answer",
+            status.unreachableWorkers(),
+            worker -> worker.worker() + ", with " + Units.formatCount(worker.taskCount(), "task")));
+    if (status.state() == RunState.FROZEN && !status.cutReplicated()) {
+      lines.add("Some of the cut has only one copy");
+    }
     lines.addAll(
         Lines.formatBlocks(
             "Breakpoint hits",

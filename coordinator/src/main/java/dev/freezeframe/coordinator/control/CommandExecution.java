@@ -8,10 +8,13 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.StepCommand;
+import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -24,6 +27,9 @@ final class CommandExecution {
   private final Run run;
   private final EpochCommand command;
   private final Duration timeout;
+
+  /** The tasks that were missing before a restart or step, which does not wait for them again. */
+  private Set<Integer> missingTasks = Set.of();
 
   CommandExecution(Leader leader, Run run, EpochCommand command, Duration timeout) {
     this.leader = leader;
@@ -39,11 +45,31 @@ final class CommandExecution {
           .getRestartBuilder()
           .setCut(leader.freezes.collectEvidence(run, command.getRestart()));
     }
+    if (command.hasStep() && run.getGraph().hasTask(command.getStep().getTask())) {
+      completeStep(proposed.getStepBuilder());
+    }
+    if (isFreezing() && (command.hasRestart() || command.hasStep())) {
+      missingTasks = leader.freezes.findMissingTasks(run);
+    }
     return leader
         .proposals
         .commitRecord(LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(proposed).build())
         .thenApply(Epoch::new)
         .thenCompose(epoch -> waitForEffect(epoch).thenApply(_ -> createResult(epoch)));
+  }
+
+  /**
+   * Adds what only the leader knows. The record is refused after the checks of its ID and epoch.
+   */
+  private void completeStep(StepCommand.Builder step) {
+    TaskState state = run.getTask(step.getTask());
+    WorkerId worker = WorkerId.of(state.getCurrent().getWorker());
+    step.setAcknowledgedEpoch(
+        leader.freezes.isStopped(run, step.getTask()) ? run.getEpoch().value() : 0);
+    step.setWorkerUnreachable(
+        state.getPhase() == TaskState.Phase.ASSIGNED
+            && leader.leases.isSilent(worker)
+            && !leader.leases.mayBeReconnecting(worker));
   }
 
   private CompletableFuture<Run> waitForEffect(Epoch epoch) {
@@ -57,7 +83,7 @@ final class CommandExecution {
                       || leader.directives.getUnconfirmedWorkers(run).stream()
                           .noneMatch(leader.leases::isReachable),
               sideEffectTimeout);
-      case STEP -> waitUntil(() -> isEpochStale(epoch) && !isFreezing(), timeout);
+      case STEP -> waitUntil(() -> isEpochStale(epoch) && isFrozenAgain(), timeout);
       case RESTART ->
           waitUntil(
                   () ->
@@ -68,7 +94,7 @@ final class CommandExecution {
                                       || isSuspensionUnconfirmed(task)),
                   timeout)
               .thenCompose(
-                  _ -> waitUntil(() -> isEpochStale(epoch) || !isFreezing(), sideEffectTimeout));
+                  _ -> waitUntil(() -> isEpochStale(epoch) || isFrozenAgain(), sideEffectTimeout));
       case KIND_NOT_SET -> throw new IllegalArgumentException("command without a kind");
     };
   }
@@ -95,6 +121,11 @@ final class CommandExecution {
 
   private boolean isEpochStale(Epoch epoch) {
     return !run.getEpoch().equals(epoch);
+  }
+
+  private boolean isFrozenAgain() {
+    return !isFreezing()
+        || (!missingTasks.isEmpty() && leader.freezes.lacksOnly(run, missingTasks));
   }
 
   private boolean isFreezing() {

@@ -76,7 +76,7 @@ final class DirectiveBroadcaster implements StateListener {
   }
 
   private void broadcastDirective(Run run) {
-    RunDirective directive = DirectiveTracker.createDirective(run.getHeader());
+    RunDirective directive = DirectiveTracker.createDirective(run);
     boolean useRelays = run.getWorkers().size() >= minRelayedWorkerCount;
     Map<WorkerId, RelayedDirective.Builder> framesByRelay = new LinkedHashMap<>();
     Deque<WorkerSession> relayed = new ArrayDeque<>();

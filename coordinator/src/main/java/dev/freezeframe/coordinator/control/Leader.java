@@ -55,7 +55,7 @@ final class Leader {
             batch -> ports.proposeBatch(clockSteps.stampBatch(batch, ports.getWallTimeMs())));
     sessions =
         new Sessions(term, cluster, proposals, ports::sendToWorker, ports::confirmLeadership);
-    freezes = new FreezeTracker(cluster, proposals, thread);
+    freezes = new FreezeTracker(cluster, proposals, thread, this::isReachable);
     waiters = new RunWaiters(cluster, thread);
     unconfirmedRuns = new UnconfirmedRuns(thread);
     submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
@@ -125,6 +125,10 @@ final class Leader {
     proposals.propose(LogRecord.newBuilder().setLeaderStarted(LeaderStarted.getDefaultInstance()));
   }
 
+  private boolean isReachable(WorkerId worker) {
+    return leases.isReachable(worker);
+  }
+
   private boolean isUpstreamDelayed(Run run, int task) {
     return delayedReceivers.isUpstreamDelayed(run, task);
   }
@@ -149,11 +153,9 @@ final class Leader {
         run.createView(),
         run.getTaskCounts(),
         run.getTasksWithDiagnostics().boxed().toList(),
-        freezes.findMissingTasks(run),
         List.copyOf(directives.getUnconfirmedWorkers(run)),
-        freezes.getTiming(run),
         scheduler.createView(run),
-        freezes.findLostTasks(run));
+        freezes.createStatus(run));
   }
 
   void stepDown() {

@@ -77,7 +77,7 @@ final class RunChanges {
 
   RunUpdate createUpdate(Incarnation worker, ClusterState cluster) {
     RunUpdate.Builder update =
-        RunUpdate.newBuilder().setDirective(DirectiveTracker.createDirective(run.getHeader()));
+        RunUpdate.newBuilder().setDirective(DirectiveTracker.createDirective(run));
     for (AttemptId attempt : attempts) {
       findPlacement(attempt.getTask(), worker)
           .filter(placement -> placement.attemptNumber() == attempt.getNumber())

@@ -1,6 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
-import dev.freezeframe.coordinator.epoch.FreezeTiming;
+import dev.freezeframe.coordinator.epoch.FreezeStatus;
 import dev.freezeframe.coordinator.epoch.MissingTask;
 import dev.freezeframe.coordinator.scheduler.SchedulingView;
 import dev.freezeframe.coordinator.state.RunStates;
@@ -11,7 +11,6 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -20,51 +19,21 @@ import java.util.Set;
  * @param taskCounts the number of tasks in each phase
  * @param tasksWithDiagnostics tasks that have failed, or have an override, an extra retry or a
  *     suspended or unreaped attempt
- * @param missingTasks empty unless the run is partially frozen
  * @param unconfirmedWorkers workers that have not confirmed the current epoch and breakpoints
- * @param freezeTiming present if this leader completed the freeze of the current epoch
- * @param lostTasks assigned tasks whose worker has reported them lost, or has been fenced or
- *     restarted. Finding the latter visits every task, so the control thread leaves them out.
  */
 public record RunReport(
     RunView run,
     Map<TaskState.Phase, Integer> taskCounts,
     List<Integer> tasksWithDiagnostics,
-    List<MissingTask> missingTasks,
     List<WorkerId> unconfirmedWorkers,
-    Optional<FreezeTiming> freezeTiming,
     SchedulingView scheduling,
-    Set<Integer> lostTasks) {
-
-  public RunReport(
-      RunView run,
-      Map<TaskState.Phase, Integer> taskCounts,
-      List<Integer> tasksWithDiagnostics,
-      List<MissingTask> missingTasks,
-      List<WorkerId> unconfirmedWorkers,
-      Optional<FreezeTiming> freezeTiming,
-      SchedulingView scheduling) {
-    this(
-        run,
-        taskCounts,
-        tasksWithDiagnostics,
-        missingTasks,
-        unconfirmedWorkers,
-        freezeTiming,
-        scheduling,
-        Set.of());
+    FreezeStatus freeze) {
+  public List<MissingTask> missingTasks() {
+    return freeze.missingTasks();
   }
 
-  public RunReport withLostTasks(Set<Integer> tasks) {
-    return new RunReport(
-        run,
-        taskCounts,
-        tasksWithDiagnostics,
-        missingTasks,
-        unconfirmedWorkers,
-        freezeTiming,
-        scheduling,
-        Set.copyOf(tasks));
+  public Set<Integer> lostTasks() {
+    return freeze.lostTasks();
   }
 
   /**
@@ -82,8 +51,12 @@ public record RunReport(
 
   private boolean isSuspensionUnconfirmed(int task) {
     AttemptState attempt = run.tasks().get(task).getCurrent();
+    WorkerId worker = WorkerId.of(attempt.getWorker());
     return attempt.getSuspended()
-        && !lostTasks.contains(task)
-        && unconfirmedWorkers.contains(WorkerId.of(attempt.getWorker()));
+        && !lostTasks().contains(task)
+        && unconfirmedWorkers.contains(worker)
+        && freeze.unreachableWorkers().stream()
+            .noneMatch(
+                unreachable -> unreachable.isFenced() && unreachable.worker().equals(worker));
   }
 }

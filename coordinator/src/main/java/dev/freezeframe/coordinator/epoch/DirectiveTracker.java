@@ -17,10 +17,18 @@ import java.util.Set;
 
 /** Tracks which workers have yet to confirm each run's current epoch and breakpoints. */
 public final class DirectiveTracker implements StateListener {
+  /** What the leader can receive without delaying a freeze by more than some tens of ms. */
+  private static final int COPY_BYTES_PER_FREEZE = 4 << 20;
+
+  private static final int MIN_COPY_BYTES_PER_WORKER = 1 << 10;
+  private static final int MAX_COPY_BYTES_PER_WORKER = 256 << 10;
+
   private final Map<Run, Set<WorkerId>> unconfirmedByRun = new HashMap<>();
 
   /** Returns what the run's header asks of its workers. */
-  public static RunDirective createDirective(RunHeader header) {
+  public static RunDirective createDirective(Run run) {
+    RunHeader header = run.getHeader();
+    int copyBytes = COPY_BYTES_PER_FREEZE / Math.max(1, run.getWorkers().size());
     RunDirective.Mode mode =
         switch (header.getState()) {
           case RUNNING -> RunDirective.Mode.RUNNING;
@@ -35,6 +43,8 @@ public final class DirectiveTracker implements StateListener {
         .setMode(mode)
         .setSteppingTask(header.getSteppingTask())
         .addAllBreakpoints(header.getBreakpointsList())
+        .setMaxCopyBytes(
+            Math.clamp(copyBytes, MIN_COPY_BYTES_PER_WORKER, MAX_COPY_BYTES_PER_WORKER))
         .build();
   }
 

@@ -9,29 +9,37 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.MissingAttempt;
-import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The acknowledgements of one paused epoch of one run. */
+/**
+ * The acknowledgements of one paused epoch of one run. It is complete when every attempt has
+ * acknowledged that epoch or is known to be dead.
+ */
 final class FreezeRound {
   private static final int REPORTED_SLOWEST_WORKER_COUNT = 5;
 
-  private record Received(
-      EpochReport report, Map<Integer, Acknowledgement> acknowledgements, long arrivalNanos) {}
+  /** A connected worker that has not answered for this long counts as unreachable. */
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(1);
+
+  private record Received(EpochReport report, long arrivalNanos) {}
 
   private final Run run;
   private final ClusterState cluster;
+  private final Acknowledgements acknowledgements;
+  private final LostTasks lostTasks;
   private final Epoch epoch;
   private final long startNanos;
   private final Duration pauseCommit;
@@ -42,12 +50,20 @@ final class FreezeRound {
   /** Every worker that has a missing attempt, and those not yet checked since a change. */
   private final Set<WorkerId> incompleteWorkers;
 
-  /** The number of each task's attempt that has been acknowledged as lost. */
-  private final Map<Integer, Integer> lostAttemptNumbers = new HashMap<>();
+  /** The checked workers that have an attempt whose share of the cut has less than two copies. */
+  private final Set<WorkerId> unreplicatedWorkers = new HashSet<>();
 
-  FreezeRound(Run run, ClusterState cluster, long startNanos, Duration pauseCommit) {
+  FreezeRound(
+      Run run,
+      ClusterState cluster,
+      Acknowledgements acknowledgements,
+      LostTasks lostTasks,
+      long startNanos,
+      Duration pauseCommit) {
     this.run = run;
     this.cluster = cluster;
+    this.acknowledgements = acknowledgements;
+    this.lostTasks = lostTasks;
     this.epoch = run.getEpoch();
     this.startNanos = startNanos;
     this.pauseCommit = pauseCommit;
@@ -70,127 +86,105 @@ final class FreezeRound {
         && previous.report().getRevision() >= report.getRevision()) {
       return false;
     }
-    Map<Integer, Acknowledgement> acknowledgements =
-        HashMap.newHashMap(report.getAcknowledgementsCount());
-    report
-        .getAcknowledgementsList()
-        .forEach(
-            acknowledgement -> acknowledgements.put(acknowledgement.getTask(), acknowledgement));
-    report.getAcknowledgementsList().stream()
-        .filter(Acknowledgement::getLost)
-        .forEach(lost -> lostAttemptNumbers.merge(lost.getTask(), lost.getAttempt(), Math::max));
+    acknowledgements.addReport(report);
     if (previous != null && !incompleteWorkers.contains(worker)) {
       // The answer to a retransmission does not make the worker any slower.
-      reports.put(worker, new Received(report, acknowledgements, previous.arrivalNanos()));
+      reports.put(worker, new Received(report, previous.arrivalNanos()));
     } else {
-      reports.putLast(worker, new Received(report, acknowledgements, nowNanos));
+      reports.putLast(worker, new Received(report, nowNanos));
     }
     checkWorker(worker);
     return true;
   }
 
   void checkWorker(WorkerId worker) {
-    if (findMissingTasks(worker).isEmpty()) {
-      incompleteWorkers.remove(worker);
-    } else {
-      incompleteWorkers.add(worker);
+    boolean isComplete = true;
+    boolean isReplicated = true;
+    for (var placed : run.getPlacements(worker).entrySet()) {
+      Placement placement = placed.getValue();
+      Acknowledgement acknowledgement = findAcknowledgement(placed.getKey(), placement);
+      isComplete &= acknowledgement != null || !mayExecute(placed.getKey(), placement);
+      isReplicated &=
+          placement.disposition() != Assignment.Disposition.EXECUTE
+              || (acknowledgement != null
+                  && !acknowledgement.getCopyPending()
+                  && cluster.isCurrent(placement.incarnation()));
     }
+    setMembership(incompleteWorkers, worker, !isComplete);
+    setMembership(unreplicatedWorkers, worker, !isReplicated);
   }
 
   boolean isComplete() {
     return incompleteWorkers.isEmpty();
   }
 
+  boolean isCutReplicated() {
+    return isComplete() && unreplicatedWorkers.isEmpty();
+  }
+
   boolean isWaitingFor(WorkerId worker) {
     return incompleteWorkers.contains(worker);
   }
 
-  /** Returns the tasks whose current attempt its own worker has reported as lost. */
-  Set<Integer> findLostTasks() {
-    return lostAttemptNumbers.entrySet().stream()
-        .filter(
-            entry ->
-                run.isCurrent(
-                    Identifiers.createAttemptId(run.getId(), entry.getKey(), entry.getValue()),
-                    TaskState.Phase.ASSIGNED))
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toUnmodifiableSet());
+  /** Returns whether no attempt is missing other than those of {@code tasks}. */
+  boolean lacksOnly(Set<Integer> tasks) {
+    return incompleteWorkers.size() <= tasks.size()
+        && incompleteWorkers.stream()
+            .flatMap(this::listMissingPlacements)
+            .allMatch(placed -> tasks.contains(placed.getKey()));
   }
 
-  /**
-   * Attempts that lack only their backup are stopped, and are listed only if no other is missing.
-   * Their backup often waits for the same unreachable workers.
-   */
-  List<MissingTask> findMissingTasks() {
-    List<MissingTask> missing =
-        incompleteWorkers.stream().flatMap(worker -> findMissingTasks(worker).stream()).toList();
-    List<MissingTask> unstopped =
-        missing.stream()
-            .filter(task -> task.reason() != MissingAttempt.Reason.BACKUP_PENDING)
-            .toList();
-    return unstopped.isEmpty() ? missing : unstopped;
-  }
-
-  private List<MissingTask> findMissingTasks(WorkerId worker) {
-    Received received = reports.get(worker);
+  List<MissingTask> findMissingTasks(Predicate<WorkerId> isReachable, long nowNanos) {
+    boolean isOverdue = nowNanos - startNanos >= ANSWER_TIMEOUT.toNanos();
     List<MissingTask> missing = new ArrayList<>();
-    run.getPlacements(worker)
-        .forEach(
-            (task, placement) -> {
-              MissingAttempt.Reason reason = findMissingReason(task, placement, received);
-              if (reason != null) {
+    for (WorkerId worker : incompleteWorkers) {
+      Map<Integer, MissingAttempt.Reason> reportedReasons = new HashMap<>();
+      Received received = reports.get(worker);
+      if (received != null) {
+        received
+            .report()
+            .getMissingList()
+            .forEach(attempt -> reportedReasons.put(attempt.getTask(), attempt.getReason()));
+      }
+      boolean isSilent = !isReachable.test(worker) || (received == null && isOverdue);
+      listMissingPlacements(worker)
+          .forEach(
+              placed -> {
+                MissingAttempt.Reason reason =
+                    reportedReasons.getOrDefault(
+                        placed.getKey(), MissingAttempt.Reason.NOT_YET_ACKNOWLEDGED);
+                if (isSilent) {
+                  reason = MissingAttempt.Reason.WORKER_UNREACHABLE;
+                } else if (placed.getValue().disposition() == Assignment.Disposition.REAP) {
+                  reason = MissingAttempt.Reason.NOT_REAPED;
+                }
                 missing.add(
                     new MissingTask(
-                        Identifiers.createAttemptId(run.getId(), task, placement.attemptNumber()),
+                        Identifiers.createAttemptId(
+                            run.getId(), placed.getKey(), placed.getValue().attemptNumber()),
                         worker,
                         reason));
-              }
-            });
+              });
+    }
     return missing;
   }
 
-  private MissingAttempt.@Nullable Reason findMissingReason(
-      int task, Placement placement, @Nullable Received received) {
-    if (placement.disposition() == Assignment.Disposition.RETAIN) {
-      return null;
-    }
-    if (!cluster.isCurrent(placement.incarnation())) {
-      return MissingAttempt.Reason.WORKER_RESTARTED;
-    }
-    if (received == null) {
-      return MissingAttempt.Reason.WORKER_UNREACHABLE;
-    }
-    if (placement.disposition() == Assignment.Disposition.REAP) {
-      return MissingAttempt.Reason.NOT_REAPED;
-    }
-    Acknowledgement acknowledgement = received.acknowledgements().get(task);
-    if (acknowledgement != null && acknowledgement.getAttempt() == placement.attemptNumber()) {
-      return null;
-    }
-    return received.report().getMissingList().stream()
-        .filter(missing -> missing.getTask() == task)
-        .map(MissingAttempt::getReason)
-        .filter(
-            reason ->
-                reason != MissingAttempt.Reason.BACKUP_PENDING
-                    || cluster.isLive(placement.incarnation()))
-        .findFirst()
-        .orElse(MissingAttempt.Reason.WORKER_UNREACHABLE);
+  /** Returns whether an attempt of the task may be executing. */
+  boolean isMissing(int task) {
+    return Placement.findPlacement(run.getTask(task))
+        .filter(placement -> isMissing(task, placement))
+        .isPresent();
   }
 
   /**
    * Returns whether the receiver is live and has acknowledged consuming nothing from the sender.
    */
   boolean hasConsumedNothing(int sender, int receiver) {
-    Received received = reports.get(WorkerId.of(run.getTask(receiver).getCurrent().getWorker()));
-    Acknowledgement acknowledgement =
-        received == null ? null : received.acknowledgements().get(receiver);
-    return acknowledgement != null
-        && run.isCurrent(
-            Identifiers.createAttemptId(run.getId(), receiver, acknowledgement.getAttempt()),
-            TaskState.Phase.ASSIGNED)
-        && !acknowledgement.getExited()
-        && !acknowledgement.getConsumedSendersList().contains(sender);
+    return Placement.findPlacement(run.getTask(receiver))
+        .map(placement -> findAcknowledgement(receiver, placement))
+        .filter(acknowledgement -> !acknowledgement.getExited())
+        .filter(acknowledgement -> !acknowledgement.getConsumedSendersList().contains(sender))
+        .isPresent();
   }
 
   FreezeTiming computeTiming(long nowNanos, Duration frozenCommit) {
@@ -206,8 +200,57 @@ final class FreezeRound {
             .toList();
     return new FreezeTiming(
         pauseCommit,
+        findArrival(0.5),
+        findArrival(0.9),
         Duration.ofNanos(nowNanos - startNanos).minus(frozenCommit),
         frozenCommit,
         slowest);
+  }
+
+  /** Returns the time until {@code fraction} of the workers had acknowledged, by nearest rank. */
+  private Duration findArrival(double fraction) {
+    return reports.values().stream()
+        .skip(Math.max(0, (long) Math.ceil(fraction * reports.size()) - 1))
+        .findFirst()
+        .map(received -> Duration.ofNanos(received.arrivalNanos() - startNanos))
+        .orElse(Duration.ZERO);
+  }
+
+  private Stream<Map.Entry<Integer, Placement>> listMissingPlacements(WorkerId worker) {
+    return run.getPlacements(worker).entrySet().stream()
+        .filter(placed -> isMissing(placed.getKey(), placed.getValue()));
+  }
+
+  private boolean isMissing(int task, Placement placement) {
+    return findAcknowledgement(task, placement) == null && mayExecute(task, placement);
+  }
+
+  private boolean mayExecute(int task, Placement placement) {
+    return switch (placement.disposition()) {
+      case EXECUTE -> !lostTasks.isLost(task, placement);
+      case REAP -> cluster.isCurrent(placement.incarnation());
+      case RETAIN, UNRECOGNIZED -> false;
+    };
+  }
+
+  /** Only the worker's newest report counts, since it can retract an acknowledgement. */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Acknowledgement findAcknowledgement(int task, Placement placement) {
+    Acknowledgements.Entry entry = acknowledgements.findEntry(task, placement.attemptNumber());
+    Received received = entry == null ? null : reports.get(placement.worker());
+    return entry != null
+            && received != null
+            && entry.report() == received.report()
+            && placement.disposition() == Assignment.Disposition.EXECUTE
+        ? entry.acknowledgement()
+        : null;
+  }
+
+  private static void setMembership(Set<WorkerId> workers, WorkerId worker, boolean isMember) {
+    if (isMember) {
+      workers.add(worker);
+    } else {
+      workers.remove(worker);
+    }
   }
 }

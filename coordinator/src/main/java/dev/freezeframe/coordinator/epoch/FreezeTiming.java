@@ -9,12 +9,16 @@ import java.util.List;
  * Where the time of one completed freeze went, on the leader's clock.
  *
  * @param pauseCommit from proposing the epoch until it was applied
+ * @param halfCollected from then until half of the workers had acknowledged
+ * @param ninetyPercentCollected from then until 90% had
  * @param collection from then until the last acknowledgement
  * @param frozenCommit from then until {@code frozen} was applied
  * @param slowestWorkers the last workers to acknowledge, slowest first
  */
 public record FreezeTiming(
     Duration pauseCommit,
+    Duration halfCollected,
+    Duration ninetyPercentCollected,
     Duration collection,
     Duration frozenCommit,
     List<WorkerTiming> slowestWorkers) {

@@ -11,6 +11,7 @@ import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.blocking.RunReports;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.epoch.FreezeStatus;
 import dev.freezeframe.coordinator.inspection.MessageFetcher.PageSize;
 import dev.freezeframe.coordinator.inspection.PartFetcher.Detail;
 import dev.freezeframe.coordinator.reuse.BundleReader;
@@ -20,17 +21,14 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelEnds;
+import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
-import dev.freezeframe.protocol.MissingAttempt;
-import dev.freezeframe.protocol.RunEpochs;
-import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.transport.rpc.RpcClient;
-import dev.freezeframe.transport.rpc.RpcErrorCode;
-import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -84,45 +82,39 @@ public final class Inspector implements MessageRangeFinder {
       return List.of();
     }
     WorkerDirectory workers = getWorkers();
+    RunCut table =
+        RunCut.of(
+            run,
+            RunCut.isLive(run)
+                ? FreezeStatus.NONE
+                : Futures.await(service.getReport(run.header().getId())).freeze());
+    Map<Integer, RunCut.FetchedPart> parts = new HashMap<>();
+    List<Integer> readableTasks = new ArrayList<>();
     // A range needs the receiver's counter only if the sender is not superseded.
-    List<Integer> readableTasks =
+    for (int task :
         channels.stream()
             .map(ends -> tasks.contains(ends.getSender()) ? ends.getSender() : ends.getReceiver())
             .distinct()
-            .filter(
-                task ->
-                    workers
-                        .findAddress(run.tasks().get(task).getCurrent().getWorker())
-                        .filter(workers::isReachable)
-                        .isPresent())
-            .toList();
-    var parts =
-        new PartFetcher(rpc, workers, Detail.COUNTERS)
-            .fetchParts(run, readableTasks, true, RESTART_READ_TIMEOUT);
-    RunCut cut = new RunCut(run, parts, Map.of(), Set.of());
+            .toList()) {
+      Optional<CutPart> copy = table.copies().findPart(task, Detail.COUNTERS);
+      if (copy.isPresent()) {
+        parts.put(task, new RunCut.FetchedPart(copy.get(), Optional.empty()));
+      } else if (workers
+          .findAddress(run.tasks().get(task).getCurrent().getWorker())
+          .filter(workers::isReachable)
+          .isPresent()) {
+        readableTasks.add(task);
+      }
+    }
+    parts.putAll(
+        new PartFetcher(rpc, workers, table, Detail.COUNTERS)
+            .fetchParts(readableTasks, true, RESTART_READ_TIMEOUT));
+    RunCut cut = table.withParts(parts);
     return channels.stream()
         .map(new ChannelTable(cut)::getChannel)
         .flatMap(
             channel -> channel.findRestartRange(cut, tasks.contains(channel.sender())).stream())
         .toList();
-  }
-
-  /**
-   * Returns the epoch of each run that is not finished, which tells workers what backups to keep.
-   */
-  public RunEpochs getRunEpochs() throws RpcException, InterruptedException {
-    try {
-      Futures.await(service.confirmLeadership());
-      RunEpochs.Builder epochs = RunEpochs.newBuilder();
-      for (RunHeader run : Futures.await(service.getCluster()).runs()) {
-        if (!RunStates.isFinished(run)) {
-          epochs.putEpochs(run.getId(), run.getEpoch());
-        }
-      }
-      return epochs.build();
-    } catch (RefusalException e) {
-      throw new RpcException(RpcErrorCode.NOT_LEADER, String.valueOf(e.getMessage()), e);
-    }
   }
 
   /** Describes a task. One that is missing from a freeze is described by its live values. */
@@ -219,15 +211,10 @@ public final class Inspector implements MessageRangeFinder {
   private RunCut readTaskTable(String runId) throws InterruptedException {
     RunView run = Futures.await(service.getRun(runId));
     if (RunStates.isRunning(run.header()) || RunStates.isFinished(run.header())) {
-      return new RunCut(run, Map.of(), Map.of(), Set.of());
+      return RunCut.of(run, FreezeStatus.NONE);
     }
     RunReport report = RunReports.readReport(service, runId);
-    Map<Integer, MissingAttempt.Reason> reasons = new HashMap<>();
-    report.missingTasks().stream()
-        // Such an attempt has recorded its part, which its worker serves.
-        .filter(missing -> missing.reason() != MissingAttempt.Reason.BACKUP_PENDING)
-        .forEach(missing -> reasons.put(missing.attempt().getTask(), missing.reason()));
-    return new RunCut(report.run(), Map.of(), reasons, report.lostTasks());
+    return RunCut.of(report.run(), report.freeze());
   }
 
   private RunCut readCut(RunCut table, WorkerDirectory workers, Set<Integer> tasks, Detail detail)
@@ -240,10 +227,9 @@ public final class Inspector implements MessageRangeFinder {
   private RunCut readParts(
       RunCut table, WorkerDirectory workers, List<Integer> tasks, boolean live, Detail detail)
       throws InterruptedException {
-    var parts =
-        new PartFetcher(rpc, workers, detail).fetchParts(table.run(), tasks, live, READ_TIMEOUT);
+    var parts = new PartFetcher(rpc, workers, table, detail).fetchParts(tasks, live, READ_TIMEOUT);
     checkEpochIsCurrent(table);
-    return new RunCut(table.run(), parts, table.missingReasons(), table.lostTasks());
+    return table.withParts(parts);
   }
 
   private void checkEpochIsCurrent(RunCut cut) throws InterruptedException {

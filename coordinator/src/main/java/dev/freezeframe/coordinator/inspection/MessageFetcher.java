@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.LogRange;
 import dev.freezeframe.protocol.MessagesRequest;
 import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.PartCopy;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.CutMethods;
@@ -47,6 +48,33 @@ final class MessageFetcher {
     }
   }
 
+  /** The consecutive messages that have been read for one page. */
+  private static final class Page {
+    final List<MessageInfo> messages = new ArrayList<>();
+    final int senderAttempt;
+    final long lastSequence;
+    long nextSequence;
+    long remainingBytes;
+
+    Page(int senderAttempt, long firstSequence, long lastSequence, int maxPayloadBytes) {
+      this.senderAttempt = senderAttempt;
+      this.nextSequence = firstSequence;
+      this.lastSequence = lastSequence;
+      this.remainingBytes = maxPayloadBytes;
+    }
+
+    boolean isFull() {
+      return nextSequence > lastSequence || remainingBytes <= 0;
+    }
+
+    void addPayload(byte[] payload) {
+      remainingBytes -= payload.length;
+      messages.add(
+          new MessageInfo(
+              senderAttempt, nextSequence++, Base64.getEncoder().encodeToString(payload)));
+    }
+  }
+
   private final RpcClient rpc;
   private final WorkerDirectory workers;
   private final RunCut cut;
@@ -78,25 +106,48 @@ final class MessageFetcher {
     if (skippedCount >= sentCount) {
       return createPage(List.of(), null, List.of());
     }
-    MessagesRequest request =
-        createRequest(
-            channel, skippedCount + 1, Math.min(sentCount - skippedCount, size.maxCount()));
+    long endSequence = skippedCount + Math.min(sentCount - skippedCount, size.maxCount());
+    Page page =
+        new Page(channel.senderAttempt(), skippedCount + 1, endSequence, size.payloadBytes());
+    Optional<PartCopy.LogTail> tail = cut.copies().findTail(channel.sender(), channel.receiver());
     long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
+    // A backup has a prefix of the messages, and the acknowledgement has the rest.
+    while (!page.isFull()) {
+      if (tail.isPresent() && page.nextSequence >= tail.get().getFirstSequence()) {
+        page.addPayload(
+            tail.get()
+                .getPayloads((int) (page.nextSequence - tail.get().getFirstSequence()))
+                .toByteArray());
+      } else if (!readFromAnySource(channel, page, deadlineNanos)) {
+        break;
+      }
+    }
+    if (page.messages.isEmpty()) {
+      return createPage(
+          List.of(),
+          null,
+          List.of(cut.describeUnavailablePart(channel.sender(), MESSAGES_UNREADABLE)));
+    }
+    long lastSequence = page.nextSequence - 1;
+    return createPage(page.messages, lastSequence < sentCount ? lastSequence : null, List.of());
+  }
+
+  /** Returns whether some worker has supplied the next messages of {@code page}. */
+  private boolean readFromAnySource(ChannelState channel, Page page, long deadlineNanos) {
+    long firstSequence = page.nextSequence;
+    MessagesRequest request =
+        createRequest(channel, firstSequence, page.lastSequence - firstSequence + 1);
     for (WorkerAddress source : listSources(request)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         break;
       }
-      List<MessageInfo> messages = tryRead(source, request, size.payloadBytes());
-      if (!messages.isEmpty()) {
+      tryRead(source, request, page);
+      if (page.nextSequence > firstSequence) {
         lastSources.put(channel.sender(), source);
-        long lastSequence = messages.getLast().sequence();
-        return createPage(messages, lastSequence < sentCount ? lastSequence : null, List.of());
+        return true;
       }
     }
-    return createPage(
-        List.of(),
-        null,
-        List.of(cut.describeUnavailablePart(channel.sender(), MESSAGES_UNREADABLE)));
+    return false;
   }
 
   /** The end of the run has destroyed the attempt's log, and the record of its worker. */
@@ -151,29 +202,35 @@ final class MessageFetcher {
     int sender = request.getRange().getSender().getTask();
     Set<WorkerAddress> sources = new LinkedHashSet<>();
     Optional.ofNullable(lastSources.get(sender)).ifPresent(sources::add);
-    cut.findPart(sender).ifPresent(fetched -> sources.add(fetched.source()));
+    cut.findPart(sender).flatMap(RunCut.FetchedPart::source).ifPresent(sources::add);
     workers
         .findAddress(cut.getAttempt(sender).getWorker())
         .ifPresent(
             owner -> {
-              sources.add(owner);
+              if (workers.isReachable(owner)) {
+                sources.add(owner);
+              }
               sources.addAll(workers.findBackupCandidates(owner));
+              sources.add(owner);
             });
     // See PartFetcher: the holder of a backup can be anywhere on the ring.
     sources.addAll(workers.listReachableWorkers());
     return sources;
   }
 
-  /** Returns a prefix of the requested messages, which is empty if {@code source} failed. */
-  private List<MessageInfo> tryRead(
-      WorkerAddress source, MessagesRequest request, int maxPayloadBytes) {
+  /** Adds as many of the requested messages to {@code page} as {@code source} supplies. */
+  private void tryRead(WorkerAddress source, MessagesRequest request, Page page) {
     if (failedWorkers.contains(source)) {
-      return List.of();
+      return;
     }
     try (RpcStream stream =
         rpc.openStream(NodeAddress.of(source), CutMethods.READ_MESSAGES, request, IDLE_TIMEOUT)) {
       var input = new DataInputStream(new BufferedInputStream(stream.getInputStream()));
-      return readMessages(input, request.getRange(), maxPayloadBytes);
+      while (!page.isFull()) {
+        byte[] payload = new byte[input.readInt()];
+        input.readFully(payload);
+        page.addPayload(payload);
+      }
     } catch (IOException e) {
       LOGGER.debug("cannot read messages from {}: {}", source.getWorker(), e.getMessage());
       if (e instanceof RpcException failure
@@ -181,24 +238,6 @@ final class MessageFetcher {
               || failure.getCode() == RpcErrorCode.TIMEOUT)) {
         failedWorkers.add(source);
       }
-      return List.of();
     }
-  }
-
-  private static List<MessageInfo> readMessages(
-      DataInputStream input, LogRange range, int maxPayloadBytes) throws IOException {
-    List<MessageInfo> messages = new ArrayList<>();
-    long payloadBytes = 0;
-    while (messages.size() < range.getMessageCount() && payloadBytes < maxPayloadBytes) {
-      byte[] payload = new byte[input.readInt()];
-      input.readFully(payload);
-      payloadBytes += payload.length;
-      messages.add(
-          new MessageInfo(
-              range.getSender().getNumber(),
-              range.getFirstSequence() + messages.size(),
-              Base64.getEncoder().encodeToString(payload)));
-    }
-    return messages;
   }
 }

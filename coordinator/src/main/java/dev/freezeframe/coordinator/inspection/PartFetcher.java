@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.inspection;
 
 import dev.freezeframe.coordinator.inspection.RunCut.FetchedPart;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.CutParts;
 import dev.freezeframe.protocol.CutPartsRequest;
@@ -18,6 +19,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -26,7 +28,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads parts from many workers in parallel, falling back to their backups. */
+/**
+ * Reads parts from many workers in parallel, falling back to the leader's copies and then to the
+ * backups. Counters come from the leader's copies first, since only processes are not among those.
+ */
 final class PartFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartFetcher.class);
   private static final int MAX_CONCURRENT_WORKERS = 128;
@@ -43,6 +48,8 @@ final class PartFetcher {
   }
 
   private final RpcClient rpc;
+  private final RunView run;
+  private final LeaderCopies copies;
   private final Detail detail;
   private final WorkerDirectory workers;
   private final Map<Integer, FetchedPart> parts = new ConcurrentHashMap<>();
@@ -51,7 +58,9 @@ final class PartFetcher {
   private final Set<WorkerAddress> answeredWorkers = ConcurrentHashMap.newKeySet();
   private volatile boolean finished;
 
-  PartFetcher(RpcClient rpc, WorkerDirectory workers, Detail detail) {
+  PartFetcher(RpcClient rpc, WorkerDirectory workers, RunCut table, Detail detail) {
+    this.run = table.run();
+    this.copies = table.copies();
     this.rpc = rpc;
     this.detail = detail;
     this.workers = workers;
@@ -62,11 +71,15 @@ final class PartFetcher {
    *
    * @param live whether to read current values instead of the cut of the run's epoch
    */
-  Map<Integer, FetchedPart> fetchParts(
-      RunView run, Collection<Integer> tasks, boolean live, Duration timeout)
+  Map<Integer, FetchedPart> fetchParts(Collection<Integer> tasks, boolean live, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    Map<WorkerAddress, CutPartsRequest.Builder> requests = groupByWorker(run, tasks);
+    if (!live) {
+      tasks.stream()
+          .filter(task -> detail == Detail.COUNTERS || !isOwnerReachable(task))
+          .forEach(this::addLeaderCopy);
+    }
+    Map<WorkerAddress, CutPartsRequest.Builder> requests = groupByWorker(tasks);
     CountDownLatch remainingWorkers = new CountDownLatch(requests.size());
     requests.forEach(
         (owner, request) -> {
@@ -79,7 +92,7 @@ final class PartFetcher {
         });
     try {
       if (remainingWorkers.await(timeout.toNanos(), TimeUnit.NANOSECONDS) && !live) {
-        searchAllWorkers(run, tasks, deadlineNanos);
+        searchAllWorkers(tasks, deadlineNanos);
       }
       return Map.copyOf(parts);
     } finally {
@@ -91,7 +104,7 @@ final class PartFetcher {
    * Asks every reachable worker for the parts of lost owners. Drains, outages and joins can put any
    * number of workers between an owner and the holder of its backup on the ring.
    */
-  private void searchAllWorkers(RunView run, Collection<Integer> tasks, long deadlineNanos)
+  private void searchAllWorkers(Collection<Integer> tasks, long deadlineNanos)
       throws InterruptedException {
     CutPartsRequest.Builder builder =
         CutPartsRequest.newBuilder()
@@ -102,7 +115,7 @@ final class PartFetcher {
       if (state.getPhase() == TaskState.Phase.ASSIGNED
           && !parts.containsKey(task)
           && !isAnsweredByOwner(state.getCurrent().getWorker())) {
-        addAttempt(builder, run, task);
+        addAttempt(builder, task);
       }
     }
     CutPartsRequest request = builder.build();
@@ -136,23 +149,35 @@ final class PartFetcher {
     }
   }
 
-  private Map<WorkerAddress, CutPartsRequest.Builder> groupByWorker(
-      RunView run, Collection<Integer> tasks) {
+  private Map<WorkerAddress, CutPartsRequest.Builder> groupByWorker(Collection<Integer> tasks) {
     Map<WorkerAddress, CutPartsRequest.Builder> requests = new HashMap<>();
     for (int task : tasks) {
       TaskState state = run.tasks().get(task);
-      if (state.getPhase() == TaskState.Phase.ASSIGNED) {
+      if (state.getPhase() == TaskState.Phase.ASSIGNED && !parts.containsKey(task)) {
         workers
             .findAddress(state.getCurrent().getWorker())
             .map(owner -> requests.computeIfAbsent(owner, _ -> CutPartsRequest.newBuilder()))
-            .ifPresent(request -> addAttempt(request, run, task));
+            .ifPresent(request -> addAttempt(request, task));
       }
     }
     return requests;
   }
 
-  private static void addAttempt(CutPartsRequest.Builder request, RunView run, int task) {
+  private boolean isOwnerReachable(int task) {
+    Incarnation owner = run.tasks().get(task).getCurrent().getWorker();
+    return workers.isCurrent(owner)
+        && workers.findAddress(owner).filter(workers::isReachable).isPresent();
+  }
+
+  private void addLeaderCopy(int task) {
+    copies
+        .findPart(task, detail)
+        .ifPresent(part -> parts.putIfAbsent(task, new FetchedPart(part, Optional.empty())));
+  }
+
+  private void addAttempt(CutPartsRequest.Builder request, int task) {
     request
+        .putMinEpochs(task, copies.getValidity().getMinEpoch(task))
         .addAttempts(run.getCurrentAttempt(task))
         .putOwnerNonces(task, run.tasks().get(task).getCurrent().getWorker().getNonce());
   }
@@ -181,6 +206,9 @@ final class PartFetcher {
     runInBackground(() -> callWorker(owner, request), completedCalls::release);
     long hedgeNanos = workers.isReachable(owner) ? HEDGE_DELAY.toNanos() : 0;
     int pendingCallCount = completedCalls.tryAcquire(hedgeNanos, TimeUnit.NANOSECONDS) ? 0 : 1;
+    if (pendingCallCount == 0) {
+      addLeaderCopies(request);
+    }
     if (finished || isAnswered(request)) {
       return;
     }
@@ -191,6 +219,14 @@ final class PartFetcher {
     for (; pendingCallCount > 0 && !isAnswered(request); pendingCallCount--) {
       completedCalls.acquire();
     }
+    addLeaderCopies(request);
+  }
+
+  private void addLeaderCopies(CutPartsRequest request) {
+    request.getAttemptsList().stream()
+        .map(AttemptId::getTask)
+        .filter(task -> !parts.containsKey(task))
+        .forEach(this::addLeaderCopy);
   }
 
   private boolean isAnswered(CutPartsRequest request) {
@@ -204,7 +240,8 @@ final class PartFetcher {
       while (remaining.getAttemptsCount() > 0 && !finished) {
         CutParts response = requestParts(worker, remaining.build());
         for (CutPart part : response.getPartsList()) {
-          parts.putIfAbsent(part.getAttempt().getTask(), new FetchedPart(part, worker));
+          parts.putIfAbsent(
+              part.getAttempt().getTask(), new FetchedPart(part, Optional.of(worker)));
         }
         remaining.clearAttempts();
         response.getRemainingAttemptsList().stream()

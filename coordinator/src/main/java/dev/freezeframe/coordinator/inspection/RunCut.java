@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.inspection;
 
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.inspection.UnavailablePart;
+import dev.freezeframe.coordinator.epoch.FreezeStatus;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptState;
@@ -12,6 +13,7 @@ import dev.freezeframe.protocol.MissingAttempt;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,11 +29,30 @@ record RunCut(
     RunView run,
     Map<Integer, FetchedPart> parts,
     Map<Integer, MissingAttempt.Reason> missingReasons,
-    Set<Integer> lostTasks) {
+    Set<Integer> lostTasks,
+    LeaderCopies copies) {
   static final String PART_UNREADABLE = "part_unreadable";
 
-  /** A part and the worker that supplied it, which holds either the attempt or its backup. */
-  record FetchedPart(CutPart part, WorkerAddress source) {}
+  /** A part and the worker that supplied it, which is absent if it is the leader's copy. */
+  record FetchedPart(CutPart part, Optional<WorkerAddress> source) {}
+
+  /** Returns the task table of a run, without parts. */
+  static RunCut of(RunView run, FreezeStatus freeze) {
+    Map<Integer, MissingAttempt.Reason> reasons = new HashMap<>();
+    freeze
+        .missingTasks()
+        .forEach(missing -> reasons.put(missing.attempt().getTask(), missing.reason()));
+    return new RunCut(
+        run,
+        Map.of(),
+        reasons,
+        freeze.lostTasks(),
+        new LeaderCopies(run, freeze.acknowledgements()));
+  }
+
+  RunCut withParts(Map<Integer, FetchedPart> fetched) {
+    return new RunCut(run, fetched, missingReasons, lostTasks, copies);
+  }
 
   /** Returns whether tasks may be executing, so that there is no cut to read. */
   static boolean isLive(RunView run) {
@@ -76,6 +97,9 @@ record RunCut(
 
   private String getUnavailabilityReason(int task) {
     MissingAttempt.Reason reason = missingReasons.get(task);
-    return reason == null ? PART_UNREADABLE : Json.formatEnum(reason);
+    if (reason != null) {
+      return Json.formatEnum(reason);
+    }
+    return lostTasks.contains(task) ? "lost" : PART_UNREADABLE;
   }
 }

@@ -75,6 +75,7 @@ final class TaskInspections {
         cut.getEpoch().value(),
         RunCut.isLive(cut.run()) || (part.isPresent() && !values.hasEpoch()),
         found.isPresent(),
+        values.getIsCopy(),
         findStage(state, part).map(Json::formatEnum).orElse(null),
         state.getOverride().hasCommand() ? state.getOverride().getCommand() : plan.getCommand(),
         environment,

@@ -55,7 +55,10 @@ public final class TaskStatuses {
                 .count();
     int assignedCount = countPhase(TaskState.Phase.ASSIGNED) - suspendedCount;
     IntStream candidates =
-        header.hasSteppingTask() ? IntStream.of(header.getSteppingTask()) : missingTasks.stream();
+        header.hasSteppingTask()
+            ? IntStream.concat(IntStream.of(header.getSteppingTask()), missingTasks.stream())
+                .distinct()
+            : missingTasks.stream();
     int runningCount =
         RunStates.isRunning(header)
             ? assignedCount

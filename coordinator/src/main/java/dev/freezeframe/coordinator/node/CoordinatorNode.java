@@ -16,6 +16,7 @@ import dev.freezeframe.coordinator.http.routes.HostFileRoute;
 import dev.freezeframe.coordinator.http.routes.MachineProfileRoute;
 import dev.freezeframe.coordinator.http.routes.PauseWarmUp;
 import dev.freezeframe.coordinator.http.routes.ToolchainRoute;
+import dev.freezeframe.coordinator.inspection.BackupRetention;
 import dev.freezeframe.coordinator.inspection.InspectionRoutes;
 import dev.freezeframe.coordinator.inspection.Inspector;
 import dev.freezeframe.coordinator.raft.RaftReplica;
@@ -112,9 +113,11 @@ public final class CoordinatorNode implements AutoCloseable {
     Inspector inspector =
         new Inspector(
             service, transport.getRpcClient(), storage.getSourceUploads()::createBundleReader);
+    BackupRetention backups = new BackupRetention(service);
     transport
         .getRpcServer()
-        .registerMethod(CutMethods.GET_RUN_EPOCHS, (_, _) -> inspector.getRunEpochs());
+        .registerMethod(
+            CutMethods.FIND_OBSOLETE_BACKUPS, (_, stored) -> backups.findObsoleteBackups(stored));
 
     List<RouteGroup> routes = new ArrayList<>();
     routes.add(storage.getRoutes());

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.inspection.ChannelInfo;
 import dev.freezeframe.api.inspection.ChannelList;
+import dev.freezeframe.api.inspection.MessageInfo;
 import dev.freezeframe.api.inspection.MessagePage;
 import dev.freezeframe.api.inspection.MessageRange;
 import dev.freezeframe.api.inspection.TaskInspection;
@@ -17,20 +19,27 @@ import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.epoch.Acknowledgements;
+import dev.freezeframe.coordinator.epoch.FreezeStatus;
 import dev.freezeframe.coordinator.epoch.MissingTask;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.BackupId;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.CutParts;
 import dev.freezeframe.protocol.CutPartsRequest;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.EpochEvent;
+import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.MissingAttempt;
+import dev.freezeframe.protocol.PartCopy;
+import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.StoredBackups;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
@@ -47,6 +56,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,6 +83,8 @@ class InspectorTest {
   private final List<MissingTask> missingTasks = new ArrayList<>();
   private final Set<WorkerId> failingWorkers = new HashSet<>();
   private final Set<String> workersWithBrokenConnection = ConcurrentHashMap.newKeySet();
+  private final Acknowledgements acknowledgements = new Acknowledgements(0);
+  private final List<EpochEvent> laterEvents = new ArrayList<>();
   private final AtomicLong epoch = new AtomicLong(2);
   private final Inspector inspector =
       new Inspector(
@@ -161,6 +173,87 @@ class InspectorTest {
     tasks.set(0, producer.build());
 
     assertThat(inspector.inspectTask(RUN, "task-1").inputs().getLast().size()).isEqualTo(199_999);
+  }
+
+  @Test
+  void readsPartsAndLastMessagesFromTheAcknowledgements() throws InterruptedException {
+    acknowledgeFirstTasks(/* omitsVariables= */ false);
+
+    MessagePage page =
+        inspector.listMessages(
+            RUN, new Inspector.MessageQuery("task-0", "task-1", 0, 10, OptionalLong.empty()));
+
+    assertThat(page.complete()).isTrue();
+    assertThat(page.messages()).extracting(MessageInfo::sequence).containsExactly(4L, 5L);
+    assertThat(inspector.inspectTask(RUN, "task-0"))
+        .returns(true, TaskInspection::complete)
+        .returns(true, TaskInspection::fromCopy);
+  }
+
+  @Test
+  void copyWithoutItsVariablesSuppliesOnlyCounters() throws InterruptedException {
+    acknowledgeFirstTasks(/* omitsVariables= */ true);
+
+    assertThat(inspector.listChannels(RUN, Optional.of("task-1")).complete()).isTrue();
+    assertThat(inspector.inspectTask(RUN, "task-1").complete()).isFalse();
+  }
+
+  @Test
+  void copyOfAnEarlierEpochIsValidUntilItsTaskIsStepped() throws InterruptedException {
+    acknowledgeFirstTasks(/* omitsVariables= */ false);
+    stepSecondTask();
+
+    assertThat(inspector.inspectTask(RUN, "task-0").complete()).isTrue();
+    assertThat(inspector.inspectTask(RUN, "task-1").complete()).isFalse();
+  }
+
+  @Test
+  void backupIsObsoleteOnceItsTaskMayHaveExecutedOrItsAttemptHasEnded() throws Exception {
+    stepSecondTask();
+    tasks.set(2, TaskStates.NEW_TASK);
+    StoredBackups.Builder stored = StoredBackups.newBuilder();
+    for (int task = 0; task < 3; task++) {
+      BackupId.Builder id =
+          BackupId.newBuilder().setAttempt(Identifiers.createAttemptId(RUN, task, 1));
+      stored.addBackupsBuilder().setId(id.build());
+      stored.addBackupsBuilder().setId(id.setIsPart(true)).setEpoch(2);
+    }
+
+    StoredBackups obsolete =
+        new BackupRetention(createService()).findObsoleteBackups(stored.build());
+
+    assertThat(obsolete.getBackupsList()).isEqualTo(stored.getBackupsList().subList(3, 6));
+  }
+
+  private void stepSecondTask() {
+    laterEvents.add(
+        EpochEvent.newBuilder().setEpoch(3).setKind(EpochEvent.Kind.STEP).setTask(1).build());
+    laterEvents.add(EpochEvent.newBuilder().setEpoch(4).setKind(EpochEvent.Kind.STEP_END).build());
+    epoch.set(4);
+  }
+
+  /** Gives the leader the parts of three tasks in epoch 2, and makes every worker fail. */
+  private void acknowledgeFirstTasks(boolean omitsVariables) {
+    failingWorkers.addAll(workers.keySet());
+    EpochReport.Builder report = EpochReport.newBuilder().setEpoch(2);
+    for (int task = 0; task < 3; task++) {
+      var request =
+          CutPartsRequest.newBuilder().addAttempts(Identifiers.createAttemptId(RUN, task, 1));
+      PartCopy.Builder copy =
+          PartCopy.newBuilder()
+              .setPart(FakeWorkers.createParts(request.build()).getParts(0))
+              .setOmitsVariables(omitsVariables);
+      copy.addTailsBuilder()
+          .setReceiver(task + 1)
+          .setFirstSequence(3)
+          .addAllPayloads(Collections.nCopies(3, ByteString.EMPTY));
+      report
+          .addAcknowledgementsBuilder()
+          .setTask(task)
+          .setAttempt(1)
+          .setPartCopy(copy.build().toByteString());
+    }
+    acknowledgements.addReport(report.build());
   }
 
   @Test
@@ -266,12 +359,19 @@ class InspectorTest {
     RunHeader.State state =
         missingTasks.isEmpty() ? stateWithoutMissingTasks : RunHeader.State.PARTIALLY_FROZEN;
     RunHeader header =
-        RunHeader.newBuilder().setId(RUN).setEpoch(epoch.get()).setState(state).build();
-    EpochEvent event = EpochEvent.newBuilder().setEpoch(header.getEpoch()).build();
-    return new RunView(header, new TaskGraph(plan.build()), tasks, List.of(event));
+        RunHeader.newBuilder()
+            .setId(RUN)
+            .setEpoch(epoch.get())
+            .setState(state)
+            .setPause(PauseDetails.newBuilder().setFirstEpoch(2))
+            .build();
+    List<EpochEvent> history = new ArrayList<>(laterEvents);
+    history.addFirst(
+        EpochEvent.newBuilder().setEpoch(laterEvents.isEmpty() ? header.getEpoch() : 2).build());
+    return new RunView(header, new TaskGraph(plan.build()), tasks, history);
   }
 
-  /** Implements the three reads that an inspection uses. */
+  /** Implements the reads that an inspection uses. */
   private CoordinatorService createService() {
     return (CoordinatorService)
         Proxy.newProxyInstance(
@@ -283,11 +383,18 @@ class InspectorTest {
   private Object answerRead(String methodName) {
     return switch (methodName) {
       case "getRun" -> getRun();
-      case "getWorkers" -> workers;
+      case "confirmLeadership" -> true;
+
       case "getCluster" -> new ClusterView(workers, workers.keySet(), Set.of(), List.of());
       case "getReport" ->
           new RunReport(
-              getRun(), Map.of(), List.of(), missingTasks, List.of(), Optional.empty(), null);
+              getRun(),
+              Map.of(),
+              List.of(),
+              List.of(),
+              null,
+              new FreezeStatus(
+                  missingTasks, Set.of(), List.of(), false, Optional.empty(), acknowledgements));
       default -> throw new UnsupportedOperationException(methodName);
     };
   }

@@ -1,5 +1,6 @@
 package dev.freezeframe.integration;
 
+import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.api.run.RunState;
@@ -32,7 +33,13 @@ class LostFrozenTaskIT {
     }
     run.pause();
 
-    cluster.killNode(run.getTask("idle").path("worker").asText());
+    String worker = run.getTask("idle").path("worker").asText();
+    cluster.killNode(worker);
+    waitUntil(
+        "the worker is unreachable",
+        () -> run.getStatus().at("/unreachable_workers/0/worker").asText().equals(worker));
+    assertThat(run.runCommand("step", "idle").toString())
+        .contains("its worker " + worker + " does not answer");
     cluster.start();
 
     run.waitForTaskState("idle", "lost");

@@ -6,6 +6,7 @@ import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskInfo;
@@ -84,7 +85,8 @@ class TruthfulFreezeIT {
     run.pauseThroughApi(Duration.ZERO);
     cluster.start();
 
-    waitForMissingTasks(run, lostTasks, "worker_restarted");
+    assertThat(formatRows(run.waitUntilFrozen().path("lost_tasks"), "task"))
+        .containsExactlyInAnyOrderElementsOf(lostTasks);
     assertThat(run.getTask("a").path("state").asText()).isEqualTo("lost");
     assertThat(run.getStatus().at("/task_counts/lost").asInt()).isEqualTo(lostTasks.size());
     probe.openGate("end");
@@ -104,7 +106,13 @@ class TruthfulFreezeIT {
     cluster.suspendNode(worker);
     try {
       run.pauseThroughApi(Duration.ZERO);
-      run.waitForTaskState("a", "lost");
+      waitUntil(
+          "the worker is fenced",
+          () ->
+              cluster.getClient().listNodes().stream()
+                  .anyMatch(node -> node.state() == NodeInfo.State.FENCED));
+      waitForMissingTasks(run, lostTasks, "worker_unreachable");
+      assertThat(run.getStatus().path("lost_tasks")).isEmpty();
     } finally {
       cluster.resumeNode(worker);
     }

@@ -1,12 +1,12 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.Epoch;
+import dev.freezeframe.worker.attempt.CopyBudget;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /**
  * Checks the epochs with which a worker drives one endpoint, and keeps the cuts that it records.
@@ -34,19 +34,24 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
-  public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {
+  public void recordCut(Epoch epoch) {
     enterEpoch(epoch);
     Property.P1_TRUTHFUL_FREEZE.check(
         !attempt.task.isExecuting(), () -> attempt + " executes at its cut of epoch " + epoch);
     Property.P2_CONSISTENT_CUT.check(
         attempt.task.isAtSafepoint(),
         () -> attempt + " is not at a safepoint at its cut of epoch " + epoch);
-    attempt.endpoint.recordCut(epoch, onRecorded);
+    attempt.endpoint.recordCut(epoch);
     CutPart part = attempt.endpoint.getRecordedPart().orElseThrow();
     CutPart earlier = attempt.history.recordedCuts.put(epoch, part);
     Property.P2_CONSISTENT_CUT.check(
         earlier == null || earlier.equals(part),
         () -> attempt + " changed its cut of epoch " + epoch);
+  }
+
+  @Override
+  public void describeCut(Acknowledgement.Builder acknowledgement, CopyBudget budget) {
+    attempt.endpoint.describeCut(acknowledgement, budget);
   }
 
   @Override

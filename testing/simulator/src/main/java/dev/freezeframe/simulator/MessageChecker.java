@@ -8,6 +8,7 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.InboundState;
 import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.PartCopy;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
@@ -61,9 +62,53 @@ final class MessageChecker {
   void checkCut(RunSnapshot run) {
     for (int sender = 0; sender < run.getTasksCount(); sender++) {
       for (int receiver : run.getPlan().getTasks(sender).getReceiversList()) {
-        checkChannel(run.getHeader(), sender, receiver);
+        if (hasPart(run.getHeader(), sender) && hasPart(run.getHeader(), receiver)) {
+          checkChannel(run.getHeader(), sender, receiver);
+        }
       }
     }
+  }
+
+  /**
+   * Checks that the leader's copy of a part, from this or an earlier epoch of the pause, is what
+   * the attempt has really sent and received.
+   */
+  void checkCopy(AttemptId attempt, PartCopy copy) {
+    AttemptHistory history = simulation.checker.getHistory(attempt);
+    EndpointState counters = copy.getPart().getEndpoint();
+    boolean isExact =
+        counters.getOutboundList().stream()
+                .allMatch(
+                    channel ->
+                        channel.getSentCount()
+                            == history.getSentMessages(channel.getReceiver()).size())
+            && counters.getInboundList().stream()
+                .allMatch(
+                    channel ->
+                        channel.getReceivedCount() == history.getReceivedCount(channel.getSender()))
+            && copy.getTailsList().stream()
+                .allMatch(
+                    tail ->
+                        history.getSentMessages(tail.getReceiver()).stream()
+                            .skip(tail.getFirstSequence() - 1)
+                            .map(AttemptHistory.SentMessage::payload)
+                            .toList()
+                            .equals(tail.getPayloadsList()));
+    Property.P2_CONSISTENT_CUT.check(
+        isExact,
+        () -> "the leader has a wrong copy of the part of " + Identifiers.toBundleId(attempt));
+    simulation.countEvent("copies of parts on the leader");
+  }
+
+  /** Only a dead attempt lacks one, which {@link PromiseChecker} verifies. */
+  private boolean hasPart(RunHeader header, int task) {
+    AttemptId attempt = simulation.state.getCurrentAttempt(header.getId(), task);
+    return simulation.state.getTask(attempt).getPhase() != TaskState.Phase.ASSIGNED
+        || simulation
+            .checker
+            .getHistory(attempt)
+            .recordedCuts
+            .containsKey(new Epoch(header.getEpoch()));
   }
 
   private void recordEmptyPoll(SimulatedAttempt receiver) {

@@ -3,6 +3,7 @@ package dev.freezeframe.simulator;
 import dev.freezeframe.coordinator.state.StateSnapshot;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
@@ -122,7 +123,14 @@ final class ProgressCheck {
                     && !simulation.state.isLive(task.getCurrent().getWorker()));
     return switch (header.getState()) {
       case FROZEN -> Optional.of(Commands.createResume());
-      case PARTIALLY_FROZEN -> lostTask.map(Commands::createRestart);
+      // The tasks of a restarted worker need no help, since they are known to be dead.
+      case PARTIALLY_FROZEN ->
+          lostTask
+              .filter(
+                  task ->
+                      isFenced(
+                          simulation.state.getRun(run).getTasks(task).getCurrent().getWorker()))
+              .map(Commands::createRestart);
       case FAILED ->
           findTask(run, task -> task.getPhase() == TaskState.Phase.FAILED)
               .map(Commands::createRestart);
@@ -133,6 +141,15 @@ final class ProgressCheck {
               : Optional.empty();
       case RUNNING, SUCCEEDED, CANCELLED, UNRECOGNIZED -> Optional.empty();
     };
+  }
+
+  private boolean isFenced(Incarnation worker) {
+    return !simulation.state.isLive(worker)
+        && simulation
+            .getWorker(worker.getWorker())
+            .getRegistration()
+            .getIncarnation()
+            .equals(worker);
   }
 
   private void waitUntil(String run, String description, BooleanSupplier condition) {

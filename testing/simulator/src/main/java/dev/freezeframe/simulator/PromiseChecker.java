@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
@@ -171,7 +172,8 @@ final class PromiseChecker {
   }
 
   /**
-   * Checks that every assigned attempt outside {@code missingTasks} has recorded the epoch's cut.
+   * Checks that every assigned attempt outside {@code missingTasks} has recorded the epoch's cut or
+   * is really dead.
    */
   void checkAcknowledgements(RunHeader header, List<TaskState> tasks, Set<Integer> missingTasks) {
     for (int task = 0; task < tasks.size(); task++) {
@@ -180,13 +182,23 @@ final class PromiseChecker {
             Identifiers.createAttemptId(
                 header.getId(), task, tasks.get(task).getCurrent().getNumber());
         Property.P1_TRUTHFUL_FREEZE.check(
-            getHistory(attempt).recordedCuts.containsKey(new Epoch(header.getEpoch())),
+            getHistory(attempt).recordedCuts.containsKey(new Epoch(header.getEpoch()))
+                || isDead(attempt, tasks.get(task).getCurrent().getWorker()),
             () ->
                 Identifiers.toBundleId(attempt)
                     + " counts as frozen without a cut of epoch "
                     + header.getEpoch());
       }
     }
+  }
+
+  /** Returns whether the attempt's worker incarnation has ended, or the watchdog has killed it. */
+  boolean isDead(AttemptId attempt, Incarnation owner) {
+    boolean isOwnerGone =
+        !simulation.getWorker(owner.getWorker()).getRegistration().getIncarnation().equals(owner);
+    return findAttempt(attempt)
+        .map(found -> found.task.isGone() && (isOwnerGone || !found.history.succeeded))
+        .orElse(isOwnerGone);
   }
 
   private Map<AttemptId, SimulatedAttempt> getAttempts(String run) {

@@ -4,13 +4,17 @@ import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.inspection.LeaderCopies;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.BreakpointDeleted;
 import dev.freezeframe.protocol.BreakpointSet;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RunCreated;
@@ -180,7 +184,32 @@ final class SimulatedClient {
               .map(missing -> missing.attempt().getTask())
               .collect(Collectors.toSet());
       simulation.checker.checkAcknowledgements(header, report.run().tasks(), missingTasks);
+      checkLostTasksAndCopies(report, missingTasks);
     }
+  }
+
+  private void checkLostTasksAndCopies(RunReport report, Set<Integer> missingTasks) {
+    for (int task : report.lostTasks()) {
+      AttemptId attempt = report.run().getCurrentAttempt(task);
+      Property.P1_TRUTHFUL_FREEZE.check(
+          !missingTasks.contains(task)
+              && simulation.checker.isDead(attempt, getOwner(report, task)),
+          () -> Identifiers.toBundleId(attempt) + " is reported as lost, but is missing or alive");
+    }
+    // The tasks may have executed again since an older report.
+    if (report.run().header().getEpoch()
+        != simulation.state.getRun(report.run().header().getId()).getHeader().getEpoch()) {
+      return;
+    }
+    LeaderCopies copies = new LeaderCopies(report.run(), report.freeze().acknowledgements());
+    for (int task = 0; task < report.run().tasks().size(); task++) {
+      AttemptId attempt = report.run().getCurrentAttempt(task);
+      copies.findCopy(task).ifPresent(copy -> simulation.messageChecker.checkCopy(attempt, copy));
+    }
+  }
+
+  private static Incarnation getOwner(RunReport report, int task) {
+    return report.run().tasks().get(task).getCurrent().getWorker();
   }
 
   /** Like the HTTP routes, refuses a task that the replica's graph does not have yet. */

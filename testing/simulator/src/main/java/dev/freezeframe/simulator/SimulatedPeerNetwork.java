@@ -62,10 +62,5 @@ final class SimulatedPeerNetwork implements PeerNetwork {
         connection.reset(Dialer.CLOSE_DETECTION_MS);
       }
     }
-
-    @Override
-    public boolean isOpen() {
-      return connection.isServerOpen();
-    }
   }
 }

@@ -44,6 +44,10 @@ final class SimulatedTask implements TaskConnection {
     this.attempt = attempt;
   }
 
+  boolean isGone() {
+    return state == State.GONE;
+  }
+
   boolean isExecuting() {
     return state == State.EXECUTING;
   }

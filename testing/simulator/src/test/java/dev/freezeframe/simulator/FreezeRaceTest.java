@@ -7,8 +7,11 @@ import static dev.freezeframe.simulator.Scenario.CONNECT_COOPERATIVELY;
 import static dev.freezeframe.simulator.Scenario.SAFEPOINT;
 import static dev.freezeframe.simulator.Scenario.computeFor;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.coordinator.control.CommandResult;
+import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.epoch.FreezeStatus;
 import dev.freezeframe.protocol.MissingAttempt.Reason;
 import dev.freezeframe.protocol.RunHeader.State;
 import dev.freezeframe.protocol.TaskState;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +83,7 @@ final class FreezeRaceTest {
     scenario.executeCommand(createPause());
     simulation.runFor(BEYOND_FENCE_TIMEOUT);
     assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(1, Reason.WORKER_UNREACHABLE));
+    assertThat(scenario.getStatus().lostTasks()).isEmpty();
 
     simulation.network.removeFaults();
     scenario.awaitState(State.FROZEN);
@@ -91,8 +96,118 @@ final class FreezeRaceTest {
     scenario.startRun();
     simulation.crashNode(scenario.getWorkerOf(0), Duration.ofMillis(100));
     scenario.executeCommand(createPause());
-    assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(0, Reason.WORKER_RESTARTED));
+    RunReport report = scenario.getStatus();
+    assertThat(report.run().header().getState()).isEqualTo(State.FROZEN);
+    assertThat(report.lostTasks()).containsExactly(0);
+    assertThat(report.freeze().isCutReplicated()).isFalse();
     assertThat(scenario.finishRun()).containsExactly(2);
+  }
+
+  @Test
+  void lostTaskKeepsNoLaterEpochOrLeaderFromFreezing() {
+    scenario.addTask(computeFor(60));
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    scenario.freezeRun();
+    simulation.crashNode(scenario.getWorkerOf(0), Duration.ofMillis(100));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.log.deposeLeader(Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    RunReport report = scenario.executeCommand(Commands.createRestart(1));
+
+    assertThat(report.run().header().getState()).isEqualTo(State.FROZEN);
+    assertThat(report.lostTasks()).containsExactly(0);
+    assertThat(scenario.finishRun()).containsExactly(2, 2);
+  }
+
+  @Test
+  void workerThatHasNotHadTimeToAnswerIsNotUnreachable() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    scenario.sendCommand(createPause());
+    scenario.holdReports(scenario.getWorkerOf(0));
+    scenario.awaitState(State.PARTIALLY_FROZEN);
+
+    assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(0, Reason.NOT_YET_ACKNOWLEDGED));
+  }
+
+  @Test
+  void frozenTaskOfASilentWorkerIsNeitherLostNorStepped() {
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    scenario.freezeRun();
+    assertThat(scenario.getStatus().freeze().isCutReplicated()).isTrue();
+    SimulatedWorker worker = scenario.getWorkerOf(0);
+    scenario.isolateWorker(worker);
+    simulation.runFor(BEYOND_FENCE_TIMEOUT);
+
+    RunReport report = scenario.getStatus();
+    assertThat(report.lostTasks()).isEmpty();
+    assertThat(report.freeze().isCutReplicated()).isFalse();
+    assertThat(report.freeze().unreachableWorkers())
+        .containsExactly(new FreezeStatus.UnreachableWorker(worker.getWorkerId(), 1, true));
+    assertThatThrownBy(() -> scenario.executeCommand(Commands.createStep(0)))
+        .hasMessageContaining("its worker " + worker.getId() + " does not answer");
+  }
+
+  @Test
+  void acknowledgedTaskOfAPartialFreezeCanBeStepped() {
+    scenario.addTask(CONNECT_COOPERATIVELY, computeFor(600), SAFEPOINT);
+    scenario.addTask(Scenario.CONNECT, computeFor(1), SAFEPOINT, computeFor(60));
+    scenario.startRun();
+    long epoch = scenario.executeCommand(createPause()).run().header().getEpoch();
+    assertThatThrownBy(() -> scenario.executeCommand(Commands.createStep(0)))
+        .hasMessageContaining("has not acknowledged");
+
+    RunReport report = scenario.executeCommand(Commands.createStep(1));
+
+    assertThat(report.run().header().getEpoch()).isEqualTo(epoch + 2);
+    assertThat(report.missingTasks())
+        .extracting(missing -> missing.attempt().getTask())
+        .containsExactly(0);
+  }
+
+  @Test
+  void restartInAPartialFreezeSparesOnlyTheReceiversThatHaveAcknowledged() {
+    scenario.addTask(computeFor(60)).addReceivers(1).addReceivers(2);
+    scenario.addTask(Scenario.CONNECT, Scenario.DRAIN);
+    scenario.addTask(CONNECT_COOPERATIVELY, computeFor(30), Scenario.DRAIN);
+    scenario.startRun();
+    scenario.executeCommand(createPause());
+    assertThat(scenario.getMissingTasks()).containsOnlyKeys(2);
+
+    scenario.executeCommand(Commands.createRestart(0));
+
+    assertThat(scenario.finishRun()).containsExactly(2, 1, 2);
+  }
+
+  @Test
+  void restartInAFrozenRunStopsNoOtherTaskAgain() {
+    AtomicInteger stopCount = new AtomicInteger();
+    var counted =
+        new Scenario(
+            new ClusterShape(2, 2, 4, false),
+            new Interceptor() {
+              @Override
+              public TaskExecution decorateExecution(TaskExecution execution) {
+                return new ForwardingExecution(execution) {
+                  @Override
+                  public void stopProcesses(Runnable onStopped) {
+                    stopCount.incrementAndGet();
+                    super.stopProcesses(onStopped);
+                  }
+                };
+              }
+            });
+    IntStream.range(0, 3).forEach(_ -> counted.addTask(computeFor(60)));
+    counted.startRun();
+    counted.freezeRun();
+
+    counted.executeCommand(Commands.createRestart(0));
+
+    counted.awaitState(State.FROZEN);
+    assertThat(stopCount).hasValue(3);
   }
 
   @Test

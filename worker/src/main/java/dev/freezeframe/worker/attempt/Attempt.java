@@ -201,8 +201,8 @@ public final class Attempt {
     return freeze.isAcknowledged();
   }
 
-  public void addToReport(EpochReport.Builder report) {
-    freeze.addToReport(report);
+  public void addToReport(EpochReport.Builder report, CopyBudget budget) {
+    freeze.addToReport(report, budget);
     if (freeze.isAcknowledged()
         && termination.filter(end -> end.getCause() == Termination.Cause.LOST).isPresent()) {
       report.getAcknowledgementsBuilder(report.getAcknowledgementsCount() - 1).setLost(true);
@@ -799,6 +799,11 @@ public final class Attempt {
       ports.execution().setCallHeld(callHeld);
       hasHeldCall = callHeld;
       thread.execute(Attempt.this::updateClock);
+    }
+
+    @Override
+    public void onCutCopyChanged() {
+      postEvent(context::onFreezeProgress);
     }
 
     @Override

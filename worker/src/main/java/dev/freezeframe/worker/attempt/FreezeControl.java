@@ -7,7 +7,6 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.MissingAttempt;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -18,9 +17,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Drives one attempt's gate and processes toward a goal.
  *
- * <p>A freeze goes through the stages AWAITING_SAFEPOINT, STOPPING, RECORDING and ACKNOWLEDGED. An
- * attempt without processes starts at RECORDING, and so does one that is being launched, because
- * only a thaw starts its command. A new goal abandons the stages of the old one.
+ * <p>A freeze goes through the stages AWAITING_SAFEPOINT, STOPPING and ACKNOWLEDGED. An attempt
+ * without processes is acknowledged at once. So is one that is being launched, because only a thaw
+ * starts its command, and one that has stayed stopped since an earlier epoch. A new goal abandons
+ * the stages of the old one.
  */
 final class FreezeControl {
   private static final Logger LOGGER = LoggerFactory.getLogger(FreezeControl.class);
@@ -52,7 +52,6 @@ final class FreezeControl {
     AWAITING_SAFEPOINT,
     STOPPING,
     BLOCKED_BY_IO,
-    RECORDING,
     ACKNOWLEDGED,
     CONTINUED_EXTERNALLY
   }
@@ -74,12 +73,16 @@ final class FreezeControl {
   private Optional<TaskEndpoint.Gate> openGate = Optional.empty();
   private boolean thawPending;
   private boolean atSafepoint;
+
+  /** The kernel has confirmed a stop, and nothing has continued a process since. */
+  private boolean isStopConfirmed;
+
   private boolean everStopped;
   private long freezeStartNanos;
   private long safepointNanos;
   private long stoppedNanos;
-  private long acknowledgedNanos;
-  private Acknowledgement acknowledgement = Acknowledgement.getDefaultInstance();
+
+  private boolean hadExitedAtCut;
 
   FreezeControl(
       AttemptId attempt,
@@ -105,7 +108,7 @@ final class FreezeControl {
     goal = nextGoal;
     processes = nextProcesses;
     stopRequested |= processes == Processes.LAUNCHING;
-    if (sameFreeze && stage.compareTo(Stage.RECORDING) >= 0) {
+    if (sameFreeze && stage.compareTo(Stage.ACKNOWLEDGED) >= 0) {
       // The cut of one epoch is immutable.
       return;
     }
@@ -217,33 +220,27 @@ final class FreezeControl {
   private void stopAtSafepoint(Epoch epoch) {
     atSafepoint = true;
     safepointNanos = thread.getNanoTime();
+    if (isStopConfirmed) {
+      recordCut(epoch);
+      return;
+    }
     changeStage(Stage.STOPPING);
     Executor callbacks = createGoalExecutor();
-    stopProcesses(() -> callbacks.execute(() -> recordCut(epoch)));
+    stopProcesses(
+        () ->
+            callbacks.execute(
+                () -> {
+                  isStopConfirmed = true;
+                  recordCut(epoch);
+                }));
     onProgress.run();
   }
 
   private void recordCut(Epoch epoch) {
     stoppedNanos = thread.getNanoTime();
-    changeStage(Stage.RECORDING);
-    onProgress.run();
-    Executor callbacks = createGoalExecutor();
-    ports
-        .endpoint()
-        .recordCut(
-            epoch, consumedSenders -> callbacks.execute(() -> acknowledgeFreeze(consumedSenders)));
-  }
-
-  private void acknowledgeFreeze(List<Integer> consumedSenders) {
-    acknowledgedNanos = thread.getNanoTime();
+    ports.endpoint().recordCut(epoch);
+    hadExitedAtCut = processes == Processes.GONE;
     changeStage(Stage.ACKNOWLEDGED);
-    acknowledgement =
-        Acknowledgement.newBuilder()
-            .setTask(attempt.getTask())
-            .setAttempt(attempt.getNumber())
-            .setExited(processes == Processes.GONE)
-            .addAllConsumedSenders(consumedSenders)
-            .build();
     onProgress.run();
   }
 
@@ -256,6 +253,7 @@ final class FreezeControl {
   private void thawProcesses() {
     if (stopRequested && processes == Processes.PRESENT) {
       stopRequested = false;
+      isStopConfirmed = false;
       ports.execution().thawProcesses();
     }
   }
@@ -283,7 +281,8 @@ final class FreezeControl {
 
   /** The task has moved past its cut, so it stays missing for the rest of the epoch. */
   void onContinuedExternally() {
-    if (stage == Stage.RECORDING || stage == Stage.ACKNOWLEDGED) {
+    isStopConfirmed = false;
+    if (stage == Stage.ACKNOWLEDGED) {
       abandonGoal();
       changeStage(Stage.CONTINUED_EXTERNALLY);
       onProgress.run();
@@ -303,14 +302,14 @@ final class FreezeControl {
     return stage == Stage.ACKNOWLEDGED;
   }
 
-  void addToReport(EpochReport.Builder report) {
+  void addToReport(EpochReport.Builder report, CopyBudget budget) {
     switch (stage) {
-      case ACKNOWLEDGED -> addAcknowledgement(report);
+      case ACKNOWLEDGED -> addAcknowledgement(report, budget);
       case AWAITING_SAFEPOINT -> addMissing(report, MissingAttempt.Reason.NOT_AT_SAFEPOINT);
       case DEFERRING -> addMissing(report, MissingAttempt.Reason.PAUSE_DEFERRED);
       case BLOCKED_BY_IO -> addMissing(report, MissingAttempt.Reason.UNINTERRUPTIBLE_IO);
       case CONTINUED_EXTERNALLY -> addMissing(report, MissingAttempt.Reason.CONTINUED_EXTERNALLY);
-      case RECORDING -> addMissing(report, MissingAttempt.Reason.BACKUP_PENDING);
+
       case IDLE, STOPPING -> addMissing(report, MissingAttempt.Reason.STOP_UNCONFIRMED);
     }
   }
@@ -323,19 +322,22 @@ final class FreezeControl {
             .setReason(reason));
   }
 
-  private void addAcknowledgement(EpochReport.Builder report) {
+  private void addAcknowledgement(EpochReport.Builder report, CopyBudget budget) {
+    Acknowledgement.Builder acknowledgement =
+        Acknowledgement.newBuilder()
+            .setTask(attempt.getTask())
+            .setAttempt(attempt.getNumber())
+            .setExited(hadExitedAtCut);
+    ports.endpoint().describeCut(acknowledgement, budget);
     report.addAcknowledgements(acknowledgement);
     AttemptTiming slowest = report.getSlowest();
-    if (toMicros(acknowledgedNanos - freezeStartNanos)
-        >= slowest.getSafepointMicros()
-            + slowest.getConfirmationMicros()
-            + slowest.getRecordingMicros()) {
+    if (toMicros(stoppedNanos - freezeStartNanos)
+        >= slowest.getSafepointMicros() + slowest.getConfirmationMicros()) {
       report.setSlowest(
           AttemptTiming.newBuilder()
               .setTask(attempt.getTask())
               .setSafepointMicros(toMicros(safepointNanos - freezeStartNanos))
-              .setConfirmationMicros(toMicros(stoppedNanos - safepointNanos))
-              .setRecordingMicros(toMicros(acknowledgedNanos - stoppedNanos)));
+              .setConfirmationMicros(toMicros(stoppedNanos - safepointNanos)));
     }
   }
 

@@ -1,12 +1,11 @@
 package dev.freezeframe.worker.attempt;
 
+import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * One attempt's side of the task API: its channels, safepoints and variables. See {@link
@@ -56,11 +55,14 @@ public interface TaskEndpoint {
    * Records this attempt's part of the cut of {@code epoch}, and executes no further call until the
    * gate opens. The gate is closed and no process is executing. It may be called before the attempt
    * is prepared and after it has terminated.
-   *
-   * @param onRecorded runs once the part needs no further backup, and receives the senders from
-   *     which the task has consumed a message, the end of the stream or the expiry of a wait
    */
-  void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded);
+  void recordCut(Epoch epoch);
+
+  /**
+   * Adds to the acknowledgement of the recorded cut the senders from which the task has consumed a
+   * message, the end of the stream or the expiry of a wait, and a copy of its part.
+   */
+  void describeCut(Acknowledgement.Builder acknowledgement, CopyBudget budget);
 
   /** Returns the published variables as JSON texts. */
   Map<String, String> getVariables();
@@ -152,6 +154,11 @@ public interface TaskEndpoint {
 
     /** Reports that a receive has nothing to deliver during the step of {@code epoch}. */
     void onStepBlocked(Epoch epoch);
+
+    /**
+     * Reports that {@link #describeCut} has a new answer, since a peer has gained or lost a copy.
+     */
+    default void onCutCopyChanged() {}
 
     /** Reports the first receive that has timed out. */
     default void onWaitExpired() {}

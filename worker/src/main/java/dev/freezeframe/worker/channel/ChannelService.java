@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -63,13 +62,6 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
   @Override
   public AttemptEndpoint createEndpoint(AttemptId attempt, TaskEndpoint.Listener listener) {
     return new SocketEndpoint(peers.getHub().createEndpoint(attempt, listener));
-  }
-
-  /** Creates the endpoint of an attempt that belongs to no run, so its cuts need no backup. */
-  public AttemptEndpoint createWarmUpEndpoint(AttemptId attempt, TaskEndpoint.Listener listener) {
-    SocketEndpoint created = new SocketEndpoint(peers.getHub().createEndpoint(attempt, listener));
-    created.endpoint.setCutListener(() -> CompletableFuture.completedFuture(true));
-    return created;
   }
 
   /** Allows delivering and serving messages until a value of {@link System#nanoTime}. */

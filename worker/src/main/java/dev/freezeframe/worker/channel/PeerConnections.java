@@ -268,11 +268,6 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
     public void releaseBytes(int byteCount) {
       account.releaseBytes(byteCount);
     }
-
-    @Override
-    public boolean isOpen() {
-      return connection.isPresent();
-    }
   }
 
   private final class LocalOrigin implements PullOrigin {
@@ -284,11 +279,6 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
             ByteString records = ByteString.copyFrom(data.getRecords().asReadOnlyByteBuffer());
             hub.handleData(data.toBuilder().setRecords(records).build());
           });
-    }
-
-    @Override
-    public boolean isOpen() {
-      return true;
     }
   }
 }

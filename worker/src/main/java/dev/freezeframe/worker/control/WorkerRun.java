@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.RunUpdate;
 import dev.freezeframe.protocol.WorkerReport;
 import dev.freezeframe.worker.attempt.Attempt;
 import dev.freezeframe.worker.attempt.AttemptContext;
+import dev.freezeframe.worker.attempt.CopyBudget;
 import dev.freezeframe.worker.attempt.SlotQueue;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -46,6 +47,9 @@ final class WorkerRun implements AttemptContext {
   private RunDirective directive = RunDirective.getDefaultInstance();
   private Route route = Route.DIRECT;
   private boolean reportDue;
+
+  /** The leader may have a complete answer to the directive, and then no longer retransmits it. */
+  private boolean hasAnswered;
 
   WorkerRun(
       ControlThread thread,
@@ -102,6 +106,7 @@ final class WorkerRun implements AttemptContext {
     if (next.getVersion() > directive.getVersion() || retransmitted) {
       directive = next;
       route = nextRoute;
+      hasAnswered = false;
       onFreezeProgress();
     }
   }
@@ -192,17 +197,20 @@ final class WorkerRun implements AttemptContext {
             .setRun(directive.getRun())
             .setDirectiveVersion(directive.getVersion())
             .setEpoch(directive.getEpoch());
+    CopyBudget budget = new CopyBudget(directive.getMaxCopyBytes());
     for (Attempt attempt : attempts.values()) {
       if (isPaused() && attempt.isLive()) {
-        attempt.addToReport(report);
+        attempt.addToReport(report, budget);
       }
     }
-    // The leader retransmits only until it has a complete answer, so a relay could lose a
-    // retraction.
-    boolean retracts =
-        report.getMissingList().stream()
-            .anyMatch(missing -> missing.getReason() == MissingAttempt.Reason.CONTINUED_EXTERNALLY);
-    epochReports.accept(retracts ? Route.DIRECT : route, report);
+    // A relay could lose a correction without the leader noticing.
+    boolean isCorrection =
+        hasAnswered
+            || report.getMissingList().stream()
+                .anyMatch(
+                    missing -> missing.getReason() == MissingAttempt.Reason.CONTINUED_EXTERNALLY);
+    hasAnswered |= report.getMissingCount() == 0;
+    epochReports.accept(isCorrection ? Route.DIRECT : route, report);
   }
 
   private boolean isPaused() {

@@ -1,183 +1,219 @@
 package dev.freezeframe.worker.cut;
 
 import com.google.protobuf.ByteString;
-import dev.freezeframe.protocol.BackupIndex;
+import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.BackupEntry;
+import dev.freezeframe.protocol.BackupId;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.LogRange;
-import dev.freezeframe.protocol.PartBackup;
-import dev.freezeframe.transport.FrameConnection;
-import dev.freezeframe.worker.channel.log.BlockChecksums;
 import dev.freezeframe.worker.channel.log.CorruptFileException;
-import dev.freezeframe.worker.channel.log.LogReader;
 import dev.freezeframe.worker.channel.log.ScratchDirectory;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
-import java.io.FilterOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * One stored {@link PartBackup}. The file holds the content, a {@link BackupIndex}, the index's
- * length and CRC-32C as 32-bit integers, and the format's name. It is written without fsync, so an
- * incomplete one is recognized by those checksums.
+ * One stored backup: the format's name, and then entries in {@link EntryFormat}. It is appended to
+ * without fsync, so an incomplete end is recognized by its checksums. Thread-safe.
  */
 final class BackupFile {
-  private static final long FORMAT =
-      ByteString.copyFromUtf8("FFCUTB01").asReadOnlyByteBuffer().getLong();
-  private static final int TRAILER_BYTES = 2 * Integer.BYTES + Long.BYTES;
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupFile.class);
+  static final ByteString FORMAT = ByteString.copyFromUtf8("FFCUTB02");
 
-  private record StoredRange(LogRange range, long fileOffset) {}
+  /** Owners never choose it, so they replace a file of an earlier incarnation of the holder. */
+  private static final long UNKNOWN_FILE_ID = 0;
+
+  /** Receives an entry, and reads or skips its content. Returns whether to go on. */
+  private interface EntryVisitor {
+    boolean visitEntry(BackupEntry entry, InputStream input) throws IOException;
+  }
 
   private final Path path;
-  private final PartBackup entry;
-  private final BlockChecksums checksums;
-  private final Map<Integer, StoredRange> rangesByReceiver = new HashMap<>();
+  private final BackupId id;
+  private final long fileId;
+
+  /** Covers whole entries only, so a reader never sees an append in progress. */
+  private volatile long sizeBytes;
+
+  private volatile long epoch;
   private volatile boolean isDamaged;
 
-  private BackupFile(Path path, BackupIndex index) {
+  private BackupFile(Path path, BackupId id, long fileId, long sizeBytes) {
     this.path = path;
-    entry = index.getEntry();
-    checksums = BlockChecksums.restore(index.getContentBytes(), index.getBlockChecksumsList());
-    for (int rangeIndex = 0; rangeIndex < entry.getRangesCount(); rangeIndex++) {
-      LogRange range = entry.getRanges(rangeIndex);
-      rangesByReceiver.put(
-          range.getReceiver(), new StoredRange(range, index.getRangeOffsets(rangeIndex)));
-    }
+    this.id = id;
+    this.fileId = fileId;
+    this.sizeBytes = sizeBytes;
   }
 
-  /** An unknown owner, on either side, matches any. */
-  boolean matchesOwner(long ownerNonce) {
-    return ownerNonce == 0 || entry.getOwnerNonce() == 0 || ownerNonce == entry.getOwnerNonce();
-  }
-
-  /** Writes the next content of {@code input} to {@code path}, which is deleted on failure. */
-  static BackupFile writeFile(Path path, PartBackup entry, LogReader input) throws IOException {
-    BackupIndex.Builder index = BackupIndex.newBuilder().setEntry(entry);
-    BlockChecksums checksums = new BlockChecksums();
-    try (var file =
-        new DataOutputStream(
-            new BufferedOutputStream(
-                Files.newOutputStream(path), CutService.STREAM_BUFFER_BYTES))) {
-      OutputStream content =
-          new FilterOutputStream(file) {
-            @Override
-            public void write(byte[] bytes, int offset, int length) throws IOException {
-              checksums.appendBytes(ByteBuffer.wrap(bytes, offset, length));
-              file.write(bytes, offset, length);
-            }
-          };
-      if (entry.getRangesCount() == 0) {
-        input.copyBytes(entry.getMaxBytes(), content);
-      }
-      for (LogRange range : entry.getRangesList()) {
-        index.addRangeOffsets(checksums.getSizeBytes());
-        input.copyRecords(range.getMessageCount(), content);
-      }
-      index.setContentBytes(checksums.getSizeBytes());
-      byte[] indexBytes =
-          index.addAllBlockChecksums(checksums.listChecksums()).build().toByteArray();
-      file.write(indexBytes);
-      file.writeInt(indexBytes.length);
-      file.writeInt(computeChecksum(indexBytes));
-      file.writeLong(FORMAT);
-    } catch (IOException | RuntimeException e) {
+  /** Creates a file without entries. */
+  static BackupFile createFile(Path path, BackupId id, long fileId) throws IOException {
+    try {
+      Files.write(path, FORMAT.toByteArray());
+    } catch (IOException e) {
       ScratchDirectory.deleteFile(path);
       throw e;
     }
-    return new BackupFile(path, index.build());
+    return new BackupFile(path, id, fileId, FORMAT.size());
   }
 
-  /** Reads the index of a file that an earlier incarnation has written. */
+  /** Opens a file that an earlier incarnation has written. */
   static BackupFile openFile(Path path) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      long trailerOffset = file.length() - TRAILER_BYTES;
-      file.seek(trailerOffset);
-      int indexLength = file.readInt();
-      int expectedChecksum = file.readInt();
-      if (file.readLong() != FORMAT || indexLength < 0 || indexLength > trailerOffset) {
-        throw new CorruptFileException(path + " is not a complete cut backup");
-      }
-      byte[] indexBytes = new byte[Math.min(indexLength, FrameConnection.MAX_FRAME_BYTES)];
-      file.seek(trailerOffset - indexLength);
-      file.readFully(indexBytes);
-      if (computeChecksum(indexBytes) != expectedChecksum) {
-        throw new CorruptFileException(path + " has a corrupt index");
-      }
-      return new BackupFile(path, BackupIndex.parseFrom(indexBytes));
+    BackupEntry first;
+    try (InputStream input = openEntries(path)) {
+      first =
+          EntryFormat.readEntry(input)
+              .orElseThrow(() -> new CorruptFileException(path + " is empty"));
     }
+    BackupFile file = new BackupFile(path, first.getBackup(), UNKNOWN_FILE_ID, Files.size(path));
+    if (first.getBackup().getIsPart()) {
+      file.visitEntries(
+          (entry, input) -> {
+            input.skipNBytes(entry.getContentBytes());
+            file.epoch = Math.max(file.epoch, entry.getEpoch());
+            return true;
+          });
+    }
+    return file;
   }
 
-  PartBackup getEntry() {
-    return entry;
+  BackupId getId() {
+    return id;
+  }
+
+  long getFileId() {
+    return fileId;
   }
 
   long getSizeBytes() {
-    return checksums.getSizeBytes();
+    return sizeBytes;
   }
 
-  boolean exists() {
-    return Files.exists(path);
+  /** Returns the latest epoch of a part, or 0 if the file has none. */
+  long getEpoch() {
+    return epoch;
   }
 
-  /** Returns whether {@link #verifyFile} has failed. The other blocks may still be readable. */
-  boolean isDamaged() {
-    return isDamaged;
+  /** Returns false once the file is known to be damaged. Some entries may still be readable. */
+  boolean isIntact() {
+    return !isDamaged && path.toFile().length() >= sizeBytes;
   }
 
-  /** Reads the whole file and compares it with its checksums. */
-  void verifyFile() throws IOException {
-    try (InputStream content = checksums.openRange(path, 0, getSizeBytes())) {
-      content.transferTo(OutputStream.nullOutputStream());
-      openFile(path);
-    } catch (IOException e) {
-      isDamaged = true;
-      throw e;
+  /** Appends {@code entry} and its content. After a failure, the next append overwrites it. */
+  synchronized void appendEntry(BackupEntry entry, InputStream content) throws IOException {
+    byte[] header = EntryFormat.encodeEntry(entry);
+    long entryBytes = (long) header.length + entry.getContentBytes();
+    try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      var output =
+          new BufferedOutputStream(
+              Channels.newOutputStream(file.position(sizeBytes)),
+              (int) Math.min(entryBytes, CutService.STREAM_BUFFER_BYTES));
+      output.write(header);
+      Digests.copyBytes(content, entry.getContentBytes(), output);
+      output.flush();
     }
+    sizeBytes += entryBytes;
+    epoch = Math.max(epoch, entry.getEpoch());
   }
 
-  boolean containsRange(LogRange range) {
-    return findRange(range).isPresent();
+  /** Compares the whole file with its checksums. */
+  void verifyFile() {
+    visitEntries(
+        (entry, input) -> {
+          var _ = EntryFormat.readContent(entry, input);
+          return true;
+        });
   }
 
-  CutPart readPart() throws IOException {
-    try (InputStream content = checksums.openRange(path, 0, getSizeBytes())) {
-      return CutPart.parseFrom(content);
-    }
+  Optional<CutPart> readPart() {
+    List<CutPart> parts = new ArrayList<>();
+    visitEntries(
+        (entry, input) -> {
+          parts.add(CutPart.parseFrom(EntryFormat.readContent(entry, input)));
+          return false;
+        });
+    return parts.stream().findFirst();
   }
 
-  /** Opens the file at the first message of {@code range}, which it must contain. */
-  LogReader openRange(LogRange range) throws IOException {
-    StoredRange stored = findRange(range).orElseThrow();
-    return new LogReader(
-        checksums.openRange(path, stored.fileOffset(), getSizeBytes()),
-        range.getFirstSequence() - stored.range().getFirstSequence());
+  /**
+   * Returns the records of a prefix of {@code range}, each chunk from its first message in that
+   * range, up to the chunk that reaches {@code maxBytes}.
+   */
+  List<StoredChunk> readChunks(LogRange range, int maxBytes) {
+    List<StoredChunk> chunks = new ArrayList<>();
+    long endSequence = range.getFirstSequence() + range.getMessageCount();
+    visitEntries(
+        new EntryVisitor() {
+          private long nextSequence = range.getFirstSequence();
+          private long totalBytes;
+
+          @Override
+          public boolean visitEntry(BackupEntry entry, InputStream input) throws IOException {
+            long skippedCount = nextSequence - entry.getFirstSequence();
+            if (entry.getReceiver() != range.getReceiver()
+                || skippedCount < 0
+                || skippedCount >= entry.getMessageCount()) {
+              input.skipNBytes(entry.getContentBytes());
+              return true;
+            }
+            long count =
+                Math.min(entry.getMessageCount() - skippedCount, endSequence - nextSequence);
+            chunks.add(new StoredChunk(EntryFormat.readContent(entry, input), skippedCount, count));
+            nextSequence += count;
+            totalBytes += entry.getContentBytes();
+            return nextSequence < endSequence && totalBytes < maxBytes;
+          }
+        });
+    return chunks;
   }
+
+  /** The {@code messageCount} messages that follow the first {@code skippedCount} records. */
+  record StoredChunk(ByteString records, long skippedCount, long messageCount) {}
 
   void deleteFile() {
     ScratchDirectory.deleteFile(path);
   }
 
-  private Optional<StoredRange> findRange(LogRange range) {
-    return Optional.ofNullable(rangesByReceiver.get(range.getReceiver()))
-        .filter(
-            stored ->
-                stored.range().getFirstSequence() <= range.getFirstSequence()
-                    && range.getFirstSequence() + range.getMessageCount()
-                        <= stored.range().getFirstSequence() + stored.range().getMessageCount());
+  /** Ends at the first failure, which marks the file as damaged. */
+  private void visitEntries(EntryVisitor visitor) {
+    long endOffset = sizeBytes;
+    try (InputStream input = openEntries(path)) {
+      for (long offset = FORMAT.size(); offset < endOffset; ) {
+        BackupEntry entry = EntryFormat.readEntry(input).orElseThrow(EOFException::new);
+        if (!visitor.visitEntry(entry, input)) {
+          return;
+        }
+        offset += EntryFormat.getFrameBytes(entry);
+      }
+    } catch (IOException e) {
+      if (!isDamaged && Files.exists(path)) {
+        LOGGER.warn("the cut backup {} is damaged: {}", path, e.toString());
+      }
+      isDamaged = true;
+    }
   }
 
-  private static int computeChecksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
+  private static InputStream openEntries(Path path) throws IOException {
+    InputStream input = new BufferedInputStream(Files.newInputStream(path));
+    try {
+      if (!FORMAT.equals(ByteString.copyFrom(input.readNBytes(FORMAT.size())))) {
+        throw new CorruptFileException(path + " does not have the format " + FORMAT.toStringUtf8());
+      }
+      return input;
+    } catch (IOException e) {
+      input.close();
+      throw e;
+    }
   }
 }

@@ -1,6 +1,6 @@
 package dev.freezeframe.worker.cut;
 
-import dev.freezeframe.protocol.RunEpochs;
+import dev.freezeframe.protocol.StoredBackups;
 import java.io.IOException;
 
 /** What the holder of cut backups needs from the rest of its worker. */
@@ -13,6 +13,6 @@ public interface BackupHost {
   /** Returns whether the disk was nearly full after a value of {@link System#nanoTime}. */
   boolean wasNearlyFullSince(long startNanos);
 
-  /** Asks the leader for the epoch of each run that is not finished. */
-  RunEpochs fetchRunEpochs() throws IOException, InterruptedException;
+  /** Asks the leader which of {@code stored} no cut can need any more. */
+  StoredBackups findObsoleteBackups(StoredBackups stored) throws IOException, InterruptedException;
 }

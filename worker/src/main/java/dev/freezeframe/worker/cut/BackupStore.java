@@ -1,26 +1,30 @@
 package dev.freezeframe.worker.cut;
 
-import dev.freezeframe.protocol.AttemptId;
-import dev.freezeframe.protocol.CutBackup;
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.protocol.BackupEntry;
+import dev.freezeframe.protocol.BackupId;
+import dev.freezeframe.protocol.BackupReceipt;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.LogRange;
-import dev.freezeframe.protocol.PartBackup;
-import dev.freezeframe.protocol.RunEpochs;
+import dev.freezeframe.protocol.StoredBackups;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
-import dev.freezeframe.worker.channel.log.CorruptFileException;
 import dev.freezeframe.worker.channel.log.LogReader;
 import dev.freezeframe.worker.channel.log.ScratchDirectory;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,8 +33,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The cut backups of other workers' attempts. Each is kept, also across a restart, until its run
- * has a later epoch or has ended, whatever has become of its owner. Thread-safe.
+ * The backups of other workers' attempts. Each is kept, also across a restart, until the leader
+ * says that no cut needs it, whatever has become of its owner. Thread-safe.
  */
 final class BackupStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupStore.class);
@@ -38,16 +42,11 @@ final class BackupStore {
   /** Backups take at most half of the available space above this. */
   private static final long MIN_FREE_BYTES = 16 << 20;
 
-  /** For this long after the disk was nearly full, larger entries are left to other peers. */
+  /** For this long after the disk was nearly full, larger backups are left to other peers. */
   private static final Duration SHORTAGE_DURATION = Duration.ofMinutes(10);
 
   private static final long MAX_BYTES_IN_SHORTAGE = 64 << 10;
-
-  private record Key(AttemptId attempt, boolean isPart) {
-    Key(PartBackup entry) {
-      this(entry.getAttempt(), entry.getRangesCount() == 0);
-    }
-  }
+  private static final int MAX_READ_BYTES = 4 << 20;
 
   private final Path directory;
   private final BackupHost host;
@@ -57,112 +56,97 @@ final class BackupStore {
   private final String namePrefix = System.currentTimeMillis() + "-";
 
   private final AtomicLong fileCount = new AtomicLong();
-  private final Map<Key, BackupFile> files = new ConcurrentHashMap<>();
+  private final Map<BackupId, BackupFile> files = new ConcurrentHashMap<>();
 
   /** What the current pass of {@link #verifyFiles} has yet to read. */
-  private final Queue<Key> unverifiedKeys = new ConcurrentLinkedQueue<>();
+  private final Queue<BackupId> unverifiedIds = new ConcurrentLinkedQueue<>();
 
-  private long storedBytes;
-  private long reservedBytes;
+  /** The content of the entries that are being written. */
+  private final AtomicLong incomingBytes = new AtomicLong();
 
   BackupStore(Path directory, BackupHost host) throws IOException {
     this.directory = Files.createDirectories(directory);
     this.host = host;
     try (Stream<Path> paths = Files.list(directory)) {
-      paths.forEach(this::loadFile);
+      paths.sorted().toList().forEach(this::loadFile);
     }
   }
 
   /**
-   * Returns the entries that are not stored. Their owner asks, so it still has them, and large ones
-   * are given up if this worker's tasks need the space.
+   * Stores the entries of one upload. A backup that is damaged or does not fit is deleted and
+   * rejected: its owner is alive, and starts it anew.
    */
-  CutBackup findMissingEntries(CutBackup request) {
-    CutBackup.Builder missing = CutBackup.newBuilder();
-    for (PartBackup entry : request.getEntriesList()) {
-      BackupFile file = files.get(new Key(entry));
-      if (file != null && (isRefusedForShortage(file.getSizeBytes()) || !file.exists())) {
-        removeFile(file);
-        file = null;
+  BackupReceipt storeEntries(InputStream input) throws IOException {
+    long storedBytes = files.values().stream().mapToLong(BackupFile::getSizeBytes).sum();
+    long spareBytes = (host.getAvailableBytes() - MIN_FREE_BYTES - storedBytes) / 2;
+    long maxFileBytes = hasRecentShortage() ? MAX_BYTES_IN_SHORTAGE : Long.MAX_VALUE;
+    Set<Long> rejectedFileIds = new LinkedHashSet<>();
+    for (Optional<BackupEntry> next = EntryFormat.readEntry(input);
+        next.isPresent();
+        next = EntryFormat.readEntry(input)) {
+      BackupEntry entry = next.get();
+      BackupFile file = files.get(entry.getBackup());
+      boolean hasFile = file != null && file.getFileId() == entry.getFileId();
+      boolean isAccepted =
+          !rejectedFileIds.contains(entry.getFileId())
+              && (hasFile ? requireNonNull(file).isIntact() : entry.getIsFirst())
+              && (entry.getContentBytes() == 0
+                  || entry.getBacklogBytes() <= spareBytes - incomingBytes.get())
+              && (hasFile ? requireNonNull(file).getSizeBytes() : 0) + entry.getBacklogBytes()
+                  <= maxFileBytes;
+      if (!isAccepted) {
+        rejectedFileIds.add(entry.getFileId());
+        input.skipNBytes(entry.getContentBytes());
+        Optional.ofNullable(file).ifPresent(this::removeFile);
+      } else if (!hasFile) {
+        createFile(entry, input);
+      } else if (entry.getContentBytes() > 0
+          || entry.getEpoch() > requireNonNull(file).getEpoch()) {
+        appendEntry(requireNonNull(file), entry, input);
       }
-      if (file == null
-          || file.isDamaged()
-          || !file.matchesOwner(entry.getOwnerNonce())
-          || file.getEntry().getEpoch() != entry.getEpoch()
-          || !entry.getRangesList().stream().allMatch(file::containsRange)) {
-        missing.addEntries(entry);
-      }
+      spareBytes -= isAccepted ? entry.getContentBytes() : 0;
     }
-    return missing.build();
+    return BackupReceipt.newBuilder().addAllRejectedFileIds(rejectedFileIds).build();
   }
 
-  /** Stores the entries, or refuses them before reading {@code content} if they do not fit. */
-  void storeEntries(CutBackup request, InputStream content) throws IOException {
-    long requestBytes = 0;
-    for (PartBackup entry : request.getEntriesList()) {
-      requestBytes += entry.getMaxBytes();
-      BackupFile previous = files.get(new Key(entry));
-      if (previous != null
-          && (previous.getEntry().getEpoch() < entry.getEpoch()
-              || !previous.matchesOwner(entry.getOwnerNonce()))) {
-        removeFile(previous);
-      }
-    }
-    reserveSpace(requestBytes);
-    try {
-      LogReader reader = new LogReader(content, 0);
-      for (PartBackup entry : request.getEntriesList()) {
-        Path path = directory.resolve(namePrefix + fileCount.incrementAndGet());
-        addFile(BackupFile.writeFile(path, entry, reader));
-      }
-    } finally {
-      releaseSpace(requestBytes);
-    }
+  /** Returns the part if it is that of an epoch from {@code minEpoch} to {@code maxEpoch}. */
+  Optional<CutPart> findPart(BackupId id, long minEpoch, long maxEpoch) {
+    return Optional.ofNullable(files.get(id))
+        .filter(file -> minEpoch <= file.getEpoch() && file.getEpoch() <= maxEpoch)
+        .flatMap(BackupFile::readPart);
   }
 
-  Optional<CutPart> findPart(AttemptId attempt, long epoch, long ownerNonce) {
-    BackupFile file = files.get(new Key(attempt, true));
-    if (file == null || file.getEntry().getEpoch() != epoch || !file.matchesOwner(ownerNonce)) {
-      return Optional.empty();
-    }
-    try {
-      return Optional.of(file.readPart());
-    } catch (IOException e) {
-      LOGGER.warn("cannot read a cut backup: {}", e.toString());
-      if (e instanceof CorruptFileException) {
-        removeFile(file);
-      }
-      return Optional.empty();
-    }
-  }
-
-  /** Opens the backup of a log at the first message of {@code range}. */
-  LogReader openRange(LogRange range, long ownerNonce) throws IOException {
-    BackupFile file = files.get(new Key(range.getSender(), false));
-    if (file == null || !file.matchesOwner(ownerNonce) || !file.containsRange(range)) {
+  /** Writes the payloads of a prefix of {@code range}, each preceded by its length. */
+  void copyPayloads(BackupId id, LogRange range, DataOutputStream output) throws IOException {
+    BackupFile file = files.get(id);
+    List<BackupFile.StoredChunk> chunks =
+        file == null ? List.of() : file.readChunks(range, MAX_READ_BYTES);
+    if (chunks.isEmpty()) {
       throw new RpcException(RpcErrorCode.NOT_FOUND, "the worker has no copy of the messages");
     }
-    return file.openRange(range);
+    for (BackupFile.StoredChunk chunk : chunks) {
+      try (LogReader reader = new LogReader(chunk.records().newInput(), chunk.skippedCount())) {
+        reader.copyPayloads(chunk.messageCount(), output);
+      }
+    }
   }
 
-  /** Deletes the backups whose cut, according to the leader, is no longer current. */
+  /** Deletes the backups that, according to the leader, no cut can need any more. */
   void deleteObsoleteFiles() throws InterruptedException {
-    // Listed first, so that the leader's answer knows the run of each.
-    List<BackupFile> candidates = new ArrayList<>(files.values());
+    Map<StoredBackups.Backup, BackupFile> candidates = new HashMap<>();
+    files.values().forEach(file -> candidates.put(describeFile(file), file));
     if (candidates.isEmpty()) {
       return;
     }
     try {
-      RunEpochs current = host.fetchRunEpochs();
-      for (BackupFile file : candidates) {
-        PartBackup entry = file.getEntry();
-        if (current.getEpochsOrDefault(entry.getAttempt().getRun(), Long.MAX_VALUE)
-            > entry.getEpoch()) {
-          removeFile(file);
-        }
+      StoredBackups stored = StoredBackups.newBuilder().addAllBackups(candidates.keySet()).build();
+      for (StoredBackups.Backup obsolete : host.findObsoleteBackups(stored).getBackupsList()) {
+        Optional.ofNullable(candidates.get(obsolete))
+            .filter(file -> file.getEpoch() == obsolete.getEpoch())
+            .ifPresent(this::removeFile);
       }
     } catch (IOException e) {
-      LOGGER.debug("cannot ask the leader for the current epochs: {}", e.toString());
+      LOGGER.debug("cannot ask the leader for obsolete backups: {}", e.toString());
     }
   }
 
@@ -171,73 +155,72 @@ final class BackupStore {
    * damaged file is asked for it again.
    */
   void verifyFiles(long maxBytes) {
-    if (unverifiedKeys.isEmpty()) {
-      unverifiedKeys.addAll(files.keySet());
+    if (unverifiedIds.isEmpty()) {
+      unverifiedIds.addAll(files.keySet());
     }
-    for (long readBytes = 0; readBytes < maxBytes && !unverifiedKeys.isEmpty(); ) {
-      BackupFile file = files.get(unverifiedKeys.remove());
-      if (file != null && !file.isDamaged()) {
+    for (long readBytes = 0; readBytes < maxBytes && !unverifiedIds.isEmpty(); ) {
+      BackupFile file = files.get(unverifiedIds.remove());
+      if (file != null && file.isIntact()) {
         readBytes += file.getSizeBytes();
-        try {
-          file.verifyFile();
-        } catch (IOException e) {
-          if (file.exists()) {
-            LOGGER.warn("a cut backup is damaged: {}", e.toString());
-          }
-        }
+        file.verifyFile();
       }
+    }
+  }
+
+  private void createFile(BackupEntry entry, InputStream content) throws IOException {
+    BackupFile file = BackupFile.createFile(createPath(), entry.getBackup(), entry.getFileId());
+    try {
+      appendEntry(file, entry, content);
+    } catch (IOException e) {
+      file.deleteFile();
+      throw e;
+    }
+    addFile(file);
+  }
+
+  private void appendEntry(BackupFile file, BackupEntry entry, InputStream content)
+      throws IOException {
+    incomingBytes.addAndGet(entry.getContentBytes());
+    try {
+      file.appendEntry(entry, content);
+    } finally {
+      incomingBytes.addAndGet(-entry.getContentBytes());
     }
   }
 
   private void loadFile(Path path) {
     try {
-      addFile(BackupFile.openFile(path));
+      Path current =
+          Version1Backups.isVersion1(path) ? Version1Backups.convertFile(path, createPath()) : path;
+      addFile(BackupFile.openFile(current));
     } catch (IOException e) {
       LOGGER.info("deleting the unreadable cut backup {}: {}", path, e.toString());
       ScratchDirectory.deleteFile(path);
     }
   }
 
-  private boolean isRefusedForShortage(long sizeBytes) {
+  private Path createPath() {
+    return directory.resolve(namePrefix + fileCount.incrementAndGet());
+  }
+
+  private boolean hasRecentShortage() {
     long nowNanos = System.nanoTime();
-    return sizeBytes > MAX_BYTES_IN_SHORTAGE
-        && host.wasNearlyFullSince(
-            nowNanos - Math.min(nowNanos - startNanos, SHORTAGE_DURATION.toNanos()));
+    return host.wasNearlyFullSince(
+        nowNanos - Math.min(nowNanos - startNanos, SHORTAGE_DURATION.toNanos()));
   }
 
-  private synchronized void reserveSpace(long sizeBytes) throws RpcException {
-    long spareBytes = host.getAvailableBytes() - MIN_FREE_BYTES - reservedBytes - sizeBytes;
-    if (spareBytes < storedBytes + reservedBytes + sizeBytes || isRefusedForShortage(sizeBytes)) {
-      throw new RpcException(
-          RpcErrorCode.RESOURCE_EXHAUSTED,
-          "the worker has no disk space to spare for a cut backup of " + sizeBytes + " bytes");
-    }
-    reservedBytes += sizeBytes;
+  /** An abandoned upload can displace a later one, which its owner's next check repairs. */
+  private void addFile(BackupFile file) {
+    Optional.ofNullable(files.put(file.getId(), file)).ifPresent(BackupFile::deleteFile);
   }
 
-  private synchronized void releaseSpace(long sizeBytes) {
-    reservedBytes -= sizeBytes;
-  }
-
-  private synchronized void addFile(BackupFile file) {
-    BackupFile previous = files.get(new Key(file.getEntry()));
-    if (previous != null && previous.getEntry().getEpoch() > file.getEntry().getEpoch()) {
-      // An upload that its sender had abandoned has arrived after a later one.
-      file.deleteFile();
-      return;
-    }
-    files.put(new Key(file.getEntry()), file);
-    storedBytes += file.getSizeBytes();
-    if (previous != null) {
-      storedBytes -= previous.getSizeBytes();
-      previous.deleteFile();
-    }
-  }
-
-  private synchronized void removeFile(BackupFile file) {
-    if (files.remove(new Key(file.getEntry()), file)) {
-      storedBytes -= file.getSizeBytes();
+  private void removeFile(BackupFile file) {
+    if (files.remove(file.getId(), file)) {
       file.deleteFile();
     }
+  }
+
+  private static StoredBackups.Backup describeFile(BackupFile file) {
+    return StoredBackups.Backup.newBuilder().setId(file.getId()).setEpoch(file.getEpoch()).build();
   }
 }

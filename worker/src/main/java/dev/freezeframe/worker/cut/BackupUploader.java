@@ -1,75 +1,49 @@
 package dev.freezeframe.worker.cut;
 
+import com.google.protobuf.Empty;
+import dev.freezeframe.protocol.BackupId;
+import dev.freezeframe.protocol.BackupReceipt;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.BackgroundLoop;
+import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcStream;
+import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.log.LogFiles;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies each recorded cut to a peer at once, and checks that a peer has it for as long as it is
- * current. Each run has at most one {@link BackupRound} of either kind in progress, so that a slow
- * check delays no freeze.
+ * Keeps the backups of this worker's attempts up to date, with one upload per holder and interval.
+ * No freeze waits for it.
  */
 final class BackupUploader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupUploader.class);
 
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(80);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  /** The messages of one interval travel with the acknowledgement instead. */
+  private static final Duration UPLOAD_INTERVAL = Duration.ofMillis(200);
 
-  /** A slow peer or a long queue must not keep a freeze from taking about a second. */
-  private static final Duration MAX_WAIT = Duration.ofMillis(700);
-
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
-
-  /** The backup of one recorded cut. */
-  private static final class Backup {
-    /** Completes when a peer has it, or waiting cannot help. */
-    final CompletableFuture<Boolean> isCopied = new CompletableFuture<>();
-
-    /** When the next round that includes this backup is due. */
-    volatile long dueNanos = System.nanoTime();
-  }
-
-  private static final class RunProgress {
-    final AtomicBoolean hasCopyRound = new AtomicBoolean();
-    final AtomicBoolean hasCheckRound = new AtomicBoolean();
-    volatile Optional<WorkerAddress> holder = Optional.empty();
-    volatile boolean hasFailed;
-  }
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
 
   private final RpcClient rpc;
   private final LogFiles logs;
   private final long ownerNonce;
-  private final Map<LocalAttempt, Backup> backups = new ConcurrentHashMap<>();
-  private final Semaphore wakeups = new Semaphore(0);
+  private final Map<Endpoint, List<Backup>> backups = new ConcurrentHashMap<>();
+  private final BackgroundLoop loop =
+      new BackgroundLoop(Thread.ofPlatform().daemon().name("cut-backup"), this::uploadDueBackups);
+  private volatile List<WorkerAddress> peers = List.of();
 
   /** Confined to the loop's thread. */
-  private final Map<String, RunProgress> runs = new HashMap<>();
-
-  /**
-   * A platform thread, because the control thread wakes it. Waking a virtual thread can start a
-   * carrier, and a freeze would then wait until that thread has had a CPU.
-   */
-  private final BackgroundLoop loop =
-      new BackgroundLoop(Thread.ofPlatform().daemon().name("cut-backup"), this::startDueRounds);
-
-  /** Unknown until the leader has announced them. */
-  private volatile Optional<List<WorkerAddress>> peers = Optional.empty();
+  private boolean hasFailed;
 
   BackupUploader(RpcClient rpc, LogFiles logs, long ownerNonce) {
     this.ownerNonce = ownerNonce;
@@ -78,33 +52,23 @@ final class BackupUploader implements AutoCloseable {
     loop.start();
   }
 
-  /**
-   * Starts the backup of a newly recorded cut, without blocking. The result completes when a peer
-   * has it, when there is no peer or none can store it, or after {@link #MAX_WAIT}.
-   */
-  CompletableFuture<Boolean> startBackup(LocalAttempt attempt) {
-    Backup backup = new Backup();
-    if (peers.filter(List::isEmpty).isPresent()) {
-      backup.isCopied.complete(false);
-    }
-    backups.put(attempt, backup);
-    wakeups.release();
-    return backup
-        .isCopied
-        .copy()
-        .completeOnTimeout(false, MAX_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+  void addAttempt(Endpoint endpoint) {
+    BackupId.Builder id =
+        BackupId.newBuilder().setAttempt(endpoint.getAttempt()).setOwnerNonce(ownerNonce);
+    backups.put(
+        endpoint,
+        List.of(
+            new MessageBackup(id.build(), endpoint.getCutRecorder(), logs),
+            new PartBackup(id.setIsPart(true).build(), endpoint.getCutRecorder())));
   }
 
-  /**
-   * Stops checking the backup. The peer keeps it, since a lost attempt is still part of the cut.
-   */
-  void removeAttempt(LocalAttempt attempt) {
-    backups.remove(attempt);
+  /** The holders keep its backups, since a lost attempt is still part of the cut. */
+  void removeAttempt(Endpoint endpoint) {
+    backups.remove(endpoint);
   }
 
   void setPeers(List<WorkerAddress> newPeers) {
-    peers = Optional.of(newPeers.stream().limit(CutMethods.BACKUP_PEER_COUNT).toList());
-    wakeups.release();
+    peers = newPeers.stream().limit(CutMethods.BACKUP_PEER_COUNT).toList();
   }
 
   @Override
@@ -112,102 +76,55 @@ final class BackupUploader implements AutoCloseable {
     loop.close();
   }
 
-  private void startDueRounds() throws InterruptedException {
-    var _ = wakeups.tryAcquire(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
-    wakeups.drainPermits();
-    if (peers.isEmpty()) {
-      return;
-    }
-    List<WorkerAddress> knownPeers = peers.get();
-    Map<String, Map<LocalAttempt, Backup>> backupsByRun = new HashMap<>();
-    backups.forEach(
-        (attempt, backup) ->
-            backupsByRun
-                .computeIfAbsent(attempt.getEndpoint().getAttempt().getRun(), _ -> new HashMap<>())
-                .put(attempt, backup));
-    runs.keySet().retainAll(backupsByRun.keySet());
-    backupsByRun.forEach(
-        (run, batch) -> {
-          RunProgress progress = runs.computeIfAbsent(run, _ -> new RunProgress());
-          Map<LocalAttempt, Backup> pending = new HashMap<>(batch);
-          pending.values().removeIf(backup -> backup.isCopied.isDone());
-          batch.keySet().removeAll(pending.keySet());
-          startRoundIfDue(
-              pending,
-              progress.hasCopyRound,
-              () -> runRound(run, progress, pending, knownPeers, HEDGE_DELAY));
-          startRoundIfDue(
-              batch,
-              progress.hasCheckRound,
-              () -> runRound(run, progress, batch, knownPeers, CHECK_INTERVAL));
-        });
-  }
-
-  private void startRoundIfDue(
-      Map<LocalAttempt, Backup> batch, AtomicBoolean hasRound, Runnable round) {
-    long nowNanos = System.nanoTime();
-    if (!hasRound.get()
-        && batch.values().stream().anyMatch(backup -> nowNanos - backup.dueNanos >= 0)) {
-      hasRound.set(true);
-      Thread.startVirtualThread(
-          () -> {
-            round.run();
-            hasRound.set(false);
-            wakeups.release();
-          });
-    }
-  }
-
-  private void runRound(
-      String run,
-      RunProgress progress,
-      Map<LocalAttempt, Backup> batch,
-      List<WorkerAddress> knownPeers,
-      Duration hedgeDelay) {
-    BackupRound round = new BackupRound(rpc, logs, ownerNonce);
-    List<Backup> current = new ArrayList<>();
-    batch.forEach(
-        (attempt, backup) -> {
-          if (round.addAttempt(attempt)) {
-            current.add(backup);
-          } else {
-            backups.remove(attempt, backup);
-          }
-        });
-    Optional<WorkerAddress> holder = Optional.empty();
-    if (!current.isEmpty() && !knownPeers.isEmpty()) {
-      Optional<WorkerAddress> lastHolder = progress.holder;
-      List<WorkerAddress> candidates = new ArrayList<>(knownPeers);
-      candidates.sort(Comparator.comparing(peer -> !lastHolder.equals(Optional.of(peer))));
-      try {
-        holder = round.copyToAnyPeer(candidates, hedgeDelay);
-      } catch (InterruptedException _) {
-        // The worker is stopping.
-        return;
-      }
-      if (holder.isPresent() || round.areCutsCurrent()) {
-        progress.holder = holder;
-        reportOutcome(run, progress, round);
+  private void uploadDueBackups() throws InterruptedException {
+    List<WorkerAddress> currentPeers = peers;
+    Map<WorkerAddress, List<Backup>> batches = new HashMap<>();
+    for (List<Backup> attemptBackups : backups.values()) {
+      for (Backup backup : attemptBackups) {
+        backup
+            .findDueHolder(currentPeers)
+            .ifPresent(
+                holder -> batches.computeIfAbsent(holder, _ -> new ArrayList<>()).add(backup));
       }
     }
-    boolean isSettled = holder.isPresent() || round.isCopyImpossible();
-    for (Backup backup : current) {
-      Duration delay = isSettled || backup.isCopied.isDone() ? CHECK_INTERVAL : RETRY_DELAY;
-      backup.dueNanos = System.nanoTime() + delay.toNanos();
-      if (isSettled) {
-        backup.isCopied.complete(holder.isPresent());
-      }
+    boolean hasBacklog = false;
+    for (var batch : batches.entrySet()) {
+      hasBacklog |= uploadBatch(batch.getKey(), batch.getValue(), currentPeers);
     }
+    Thread.sleep(hasBacklog ? Duration.ZERO : UPLOAD_INTERVAL);
   }
 
-  private static void reportOutcome(String run, RunProgress progress, BackupRound round) {
-    if (progress.holder.isEmpty() && !progress.hasFailed) {
-      LOGGER
-          .atWarn()
-          .addKeyValue("run", run)
-          .addKeyValue("cause", round.getLastFailure())
-          .log("cannot update a cut backup, retrying");
+  /** Returns whether more is waiting than one upload takes. */
+  private boolean uploadBatch(
+      WorkerAddress holder, List<Backup> batch, List<WorkerAddress> currentPeers) {
+    boolean hasBacklog = false;
+    try (RpcStream stream =
+        rpc.openStream(
+            NodeAddress.of(holder),
+            CutMethods.UPLOAD_BACKUPS,
+            Empty.getDefaultInstance(),
+            IDLE_TIMEOUT)) {
+      var output =
+          new BufferedOutputStream(stream.getOutputStream(), CutService.STREAM_BUFFER_BYTES);
+      for (Backup backup : batch) {
+        hasBacklog |= backup.writeChanges(output);
+      }
+      output.close();
+      BackupReceipt result = BackupReceipt.parseFrom(stream.getInputStream());
+      batch.forEach(backup -> backup.completeUpload(result, currentPeers));
+      hasFailed = false;
+      return hasBacklog;
+    } catch (IOException e) {
+      if (!hasFailed) {
+        LOGGER
+            .atWarn()
+            .addKeyValue("peer", holder.getWorker())
+            .addKeyValue("cause", e.getMessage())
+            .log("cannot update a cut backup, retrying");
+      }
+      hasFailed = true;
+      batch.forEach(backup -> backup.failOver(currentPeers));
+      return false;
     }
-    progress.hasFailed = progress.holder.isEmpty();
   }
 }

@@ -1,6 +1,9 @@
 package dev.freezeframe.worker.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.BackupId;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.CutParts;
 import dev.freezeframe.protocol.CutPartsRequest;
@@ -17,6 +20,7 @@ import dev.freezeframe.worker.channel.endpoint.Endpoint;
 import dev.freezeframe.worker.channel.endpoint.LogView;
 import dev.freezeframe.worker.channel.log.LogFiles;
 import dev.freezeframe.worker.channel.log.LogReader;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -67,11 +71,12 @@ public final class CutService implements AutoCloseable {
     server.registerStream(
         CutMethods.READ_MESSAGES,
         (_, request, stream) -> service.writeMessages(request, stream.getOutputStream()));
-    server.registerMethod(
-        CutMethods.FIND_MISSING_BACKUPS, (_, request) -> backups.findMissingEntries(request));
     server.registerStream(
-        CutMethods.STORE_BACKUP,
-        (_, request, stream) -> backups.storeEntries(request, stream.getInputStream()));
+        CutMethods.UPLOAD_BACKUPS,
+        (_, _, stream) ->
+            backups
+                .storeEntries(new BufferedInputStream(stream.getInputStream()))
+                .writeTo(stream.getOutputStream()));
     return service;
   }
 
@@ -79,14 +84,14 @@ public final class CutService implements AutoCloseable {
   public LocalAttempt addAttempt(Endpoint endpoint) {
     LocalAttempt attempt = new LocalAttempt(endpoint);
     attempts.put(endpoint.getAttempt(), attempt);
-    endpoint.setCutListener(() -> uploader.startBackup(attempt));
+    uploader.addAttempt(endpoint);
     return attempt;
   }
 
   /** Stops serving the attempt. Does not block. */
   public void removeAttempt(LocalAttempt attempt) {
     attempts.remove(attempt.getEndpoint().getAttempt(), attempt);
-    uploader.removeAttempt(attempt);
+    uploader.removeAttempt(attempt.getEndpoint());
   }
 
   /** Replaces the candidates for backups, in order of preference. */
@@ -129,11 +134,27 @@ public final class CutService implements AutoCloseable {
         ? attempt
             .flatMap(LocalAttempt::readRecordedPart)
             .filter(part -> part.getEpoch() == request.getEpoch())
-            .or(
-                () ->
-                    backups.findPart(
-                        id, request.getEpoch(), request.getOwnerNoncesOrDefault(id.getTask(), 0)))
+            .or(() -> findBackup(id, request))
         : attempt.map(LocalAttempt::readLivePart);
+  }
+
+  private Optional<CutPart> findBackup(AttemptId id, CutPartsRequest request) {
+    BackupId backup =
+        BackupId.newBuilder()
+            .setAttempt(id)
+            .setOwnerNonce(request.getOwnerNoncesOrDefault(id.getTask(), 0))
+            .setIsPart(true)
+            .build();
+    long minEpoch = request.getMinEpochsOrDefault(id.getTask(), request.getEpoch());
+    return backups
+        .findPart(backup, minEpoch, request.getEpoch())
+        .map(
+            part ->
+                part.toBuilder()
+                    .setAttempt(id)
+                    .setEpoch(request.getEpoch())
+                    .setIsCopy(true)
+                    .build());
   }
 
   private static CutPart omitVariables(CutPart part) {
@@ -143,29 +164,27 @@ public final class CutService implements AutoCloseable {
   private void writeMessages(MessagesRequest request, OutputStream target)
       throws IOException, InterruptedException {
     var output = new DataOutputStream(new BufferedOutputStream(target, STREAM_BUFFER_BYTES));
-    try (LogReader reader = openRange(request)) {
-      for (long index = 0; index < request.getRange().getMessageCount(); index++) {
-        byte[] payload = reader.readPayload();
-        output.writeInt(payload.length);
-        output.write(payload);
+    LogRange range = request.getRange();
+    LocalAttempt sender = attempts.get(range.getSender());
+    if (request.hasSaved() || sender != null) {
+      try (LogReader reader =
+          request.hasSaved()
+              ? logs.openSaved(range, request.getSaved())
+              : openLiveRange(requireNonNull(sender).getEndpoint(), range)) {
+        reader.copyPayloads(range.getMessageCount(), output);
       }
+    } else {
+      BackupId backup =
+          BackupId.newBuilder()
+              .setAttempt(range.getSender())
+              .setOwnerNonce(request.getOwnerNonce())
+              .build();
+      backups.copyPayloads(backup, range, output);
     }
     output.flush();
   }
 
-  private LogReader openRange(MessagesRequest request) throws IOException, InterruptedException {
-    LogRange range = request.getRange();
-    if (request.hasSaved()) {
-      return logs.openSaved(range, request.getSaved());
-    }
-    LocalAttempt sender = attempts.get(range.getSender());
-    return sender == null
-        ? backups.openRange(range, request.getOwnerNonce())
-        : openLiveRange(logs, sender.getEndpoint(), range);
-  }
-
-  static LogReader openLiveRange(LogFiles logs, Endpoint sender, LogRange range)
-      throws IOException {
+  private LogReader openLiveRange(Endpoint sender, LogRange range) throws IOException {
     LogView view =
         sender
             .findLogView(range.getReceiver(), range.getFirstSequence())

@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 public final class LocalAttempt {
   private final Endpoint endpoint;
   private volatile Supplier<List<SandboxProcess>> processLister = List::of;
-  private Optional<CutPart> completedPart = Optional.empty();
+  private long listedEpoch;
+  private List<TaskProcess> processes = List.of();
 
   LocalAttempt(Endpoint endpoint) {
     this.endpoint = endpoint;
@@ -27,7 +28,8 @@ public final class LocalAttempt {
   }
 
   CutPart readLivePart() {
-    return addProcesses(endpoint.getLivePart());
+    CutPart part = endpoint.getLivePart();
+    return part.toBuilder().addAllProcesses(listProcesses(part)).build();
   }
 
   /**
@@ -36,31 +38,33 @@ public final class LocalAttempt {
    */
   synchronized Optional<CutPart> readRecordedPart() {
     Optional<CutPart> recorded = endpoint.getRecordedPart();
-    if (!hasSameEpoch(recorded, completedPart)) {
-      completedPart = recorded.map(this::addProcesses);
+    if (recorded.isEmpty()) {
+      return recorded;
+    }
+    if (listedEpoch != recorded.get().getEpoch()) {
+      listedEpoch = recorded.get().getEpoch();
+      processes = listProcesses(recorded.get());
     }
     // A resume during the listing may have changed the processes.
-    return hasSameEpoch(endpoint.getRecordedPart(), completedPart)
-        ? completedPart
-        : Optional.empty();
+    return endpoint
+        .getCutRecorder()
+        .findRecordedPart()
+        .filter(part -> part.epoch().value() == listedEpoch)
+        .map(_ -> recorded.get().toBuilder().addAllProcesses(processes).build());
   }
 
-  private CutPart addProcesses(CutPart part) {
-    CutPart.Builder builder = part.toBuilder();
-    if (part.getStage() == CutPart.Stage.EXECUTING) {
-      for (SandboxProcess process : processLister.get()) {
-        builder.addProcesses(
-            TaskProcess.newBuilder()
-                .setPid(process.pid())
-                .setParentPid(process.parentPid())
-                .setState(String.valueOf(process.state()))
-                .setCommandLine(process.commandLine()));
-      }
-    }
-    return builder.build();
-  }
-
-  private static boolean hasSameEpoch(Optional<CutPart> first, Optional<CutPart> second) {
-    return first.map(CutPart::getEpoch).equals(second.map(CutPart::getEpoch));
+  private List<TaskProcess> listProcesses(CutPart part) {
+    return part.getStage() != CutPart.Stage.EXECUTING
+        ? List.of()
+        : processLister.get().stream()
+            .map(
+                process ->
+                    TaskProcess.newBuilder()
+                        .setPid(process.pid())
+                        .setParentPid(process.parentPid())
+                        .setState(String.valueOf(process.state()))
+                        .setCommandLine(process.commandLine())
+                        .build())
+            .toList();
   }
 }

@@ -9,7 +9,7 @@ import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.ConsumerRequest;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerRequest;
-import dev.freezeframe.protocol.RunEpochs;
+import dev.freezeframe.protocol.StoredBackups;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerIdList;
 import dev.freezeframe.transport.NodeAddress;
@@ -80,8 +80,9 @@ final class LeaderClient implements AutoCloseable {
     return callLeader(StorageMethods.LOCATE_BUNDLE, attempt).getWorkersList();
   }
 
-  RunEpochs getRunEpochs() throws RpcException, InterruptedException {
-    return callLeader(CutMethods.GET_RUN_EPOCHS, Empty.getDefaultInstance());
+  StoredBackups findObsoleteBackups(StoredBackups stored)
+      throws RpcException, InterruptedException {
+    return callLeader(CutMethods.FIND_OBSOLETE_BACKUPS, stored);
   }
 
   List<WorkerAddress> locateConsumer(AttemptId producer) throws RpcException, InterruptedException {

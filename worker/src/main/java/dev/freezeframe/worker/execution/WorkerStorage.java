@@ -14,7 +14,7 @@ import dev.freezeframe.artifact.transfer.StorageServer;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
-import dev.freezeframe.protocol.RunEpochs;
+import dev.freezeframe.protocol.StoredBackups;
 import dev.freezeframe.protocol.Topology;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.BackgroundLoop;
@@ -167,8 +167,9 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
   }
 
   @Override
-  public RunEpochs fetchRunEpochs() throws IOException, InterruptedException {
-    return leader.getRunEpochs();
+  public StoredBackups findObsoleteBackups(StoredBackups stored)
+      throws IOException, InterruptedException {
+    return leader.findObsoleteBackups(stored);
   }
 
   private void fetchLog(

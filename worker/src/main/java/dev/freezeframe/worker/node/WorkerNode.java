@@ -121,7 +121,7 @@ public final class WorkerNode implements AutoCloseable {
     WorkerNode node = new WorkerNode(directory, config, incarnation, transport);
     JvmThreads.adjustPriorities();
     DescriptorTable.reserveEntries();
-    ControllerWarmUp.startCycles(node.channels::createWarmUpEndpoint, node.controlThread);
+    ControllerWarmUp.startCycles(node.channels, node.controlThread);
     WorkerDescriptor descriptor = node.createDescriptor(directory, config, incarnation);
     node.controlThread.execute(() -> node.startController(descriptor, config));
     LOGGER

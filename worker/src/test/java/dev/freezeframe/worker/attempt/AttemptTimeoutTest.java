@@ -2,6 +2,7 @@ package dev.freezeframe.worker.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Breakpoint;
@@ -263,7 +264,10 @@ class AttemptTimeoutTest {
     }
 
     @Override
-    public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {}
+    public void recordCut(Epoch epoch) {}
+
+    @Override
+    public void describeCut(Acknowledgement.Builder acknowledgement, CopyBudget budget) {}
 
     @Override
     public Map<String, String> getVariables() {

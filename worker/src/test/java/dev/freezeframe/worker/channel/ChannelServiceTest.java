@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
@@ -13,8 +15,10 @@ import dev.freezeframe.protocol.CutPartsRequest;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.MessagesRequest;
 import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.PartCopy;
 import dev.freezeframe.protocol.SavedChannel;
 import dev.freezeframe.protocol.Topology;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.task.Message;
 import dev.freezeframe.task.Safepoints;
 import dev.freezeframe.task.Task;
@@ -57,9 +61,11 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +78,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class ChannelServiceTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int COPY_BYTES = 256 << 10;
   private static final int QUEUE_LENGTH = 50_000;
 
   @TempDir Path directory;
@@ -324,9 +331,11 @@ class ChannelServiceTest {
         .atMost(TIMEOUT)
         .ignoreException(RpcException.class)
         .until(() -> readQueueFrom(workers.receiver, QUEUE_LENGTH).size() == 1);
+    await().atMost(TIMEOUT).until(() -> getParts(workers.receiver, new Epoch(2)).size() == 1);
     workers.sender.stop();
 
-    assertThat(getParts(workers.receiver, new Epoch(2))).isEqualTo(parts);
+    assertThat(getParts(workers.receiver, new Epoch(2)))
+        .containsExactly(parts.getFirst().toBuilder().clearProcesses().setIsCopy(true).build());
     assertThat(readQueueFrom(workers.receiver, 1)).isEqualTo(createPayloads(1, QUEUE_LENGTH));
   }
 
@@ -348,72 +357,106 @@ class ChannelServiceTest {
   }
 
   @Test
-  void cutIsReportedOnlyAfterItsBackupStep() {
-    Endpoint endpoint = (Endpoint) workers.sender.endpoint().getTaskEndpoint();
-    CompletableFuture<Boolean> backup = new CompletableFuture<>();
-    CompletableFuture<List<Integer>> recorded = new CompletableFuture<>();
-    endpoint.setCutListener(() -> backup);
+  void acknowledgementCarriesWhatNoSilentPeerHasTakenAndAnotherGetsItLater() throws IOException {
+    try (ServerSocket silentPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      setSenderPeer(
+          workers.receiver.address().toBuilder().setPort(silentPeer.getLocalPort()).build());
+      try (Task sender = workers.sender.connect()) {
+        sender.setState("value", 7);
+        sender.send("receiver", new byte[] {1, 2});
+      }
 
-    endpoint.recordCut(new Epoch(2), recorded::complete);
+      workers.sender.freeze(new Epoch(2));
 
-    assertThat(recorded).isNotDone();
-    backup.complete(true);
-    assertThat(recorded).isDone();
+      Acknowledgement acknowledgement = workers.sender.describeCut(COPY_BYTES);
+      PartCopy copy = PartCopy.parseFrom(acknowledgement.getPartCopy());
+      assertThat(acknowledgement.getCopyPending()).isFalse();
+      assertThat(copy.getPart().getEndpoint().getVariablesMap()).containsEntry("value", "7");
+      assertThat(copy.getTails(0).getPayloadsList())
+          .containsExactly(ByteString.copyFrom(new byte[] {1, 2}));
+      assertThat(workers.sender.describeCut(0).getCopyPending()).isTrue();
+      setSenderPeer(workers.receiver.address());
+      waitUntilPeerHasTheCut();
+      assertThat(getParts(workers.receiver, new Epoch(2))).hasSize(1);
+    }
   }
 
   @Test
-  void cutIsReportedAlthoughNoPeerAnswersAndIsCopiedLater() throws IOException {
-    try (ServerSocket silentPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      var peer = workers.receiver.address().toBuilder().setPort(silentPeer.getLocalPort());
-      workers.sender.service().applyTopology(Topology.newBuilder().addPeers(peer).build());
-
-      CompletableFuture<List<Integer>> recorded = recordCut(workers.sender);
-
-      assertThat(recorded).succeedsWithin(TIMEOUT);
-      workers
-          .sender
-          .service()
-          .applyTopology(Topology.newBuilder().addPeers(workers.receiver.address()).build());
-      await().atMost(TIMEOUT).until(() -> getParts(workers.receiver, new Epoch(2)).size() == 1);
+  void queueIsCopiedBeforeTheFreezeAndNeverAgain() throws IOException {
+    sendNumberedMessages();
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(RpcException.class)
+        .until(() -> readQueueFrom(workers.receiver, QUEUE_LENGTH).size() == 1);
+    try (Task sender = workers.sender.connect()) {
+      sender.setState("large", "x".repeat(1 << 20));
     }
+    workers.sender.freeze(new Epoch(2));
+    waitUntilPeerHasTheCut();
+    Map<Path, Long> sizes = listBackupSizes();
+
+    workers.sender.freeze(new Epoch(3));
+    waitUntilPeerHasTheCut();
+
+    assertThat(getParts(workers.receiver, new Epoch(3))).hasSize(1);
+    assertThat(listBackupSizes())
+        .containsOnlyKeys(sizes.keySet())
+        .allSatisfy(
+            (path, size) -> assertThat(size).isCloseTo(sizes.get(path), Offset.offset(100L)));
   }
 
   /** The larger disk has room for the part, but not for the messages. */
   @ParameterizedTest
   @CsvSource({"0,0", "20,1"})
-  void cutIsReportedIfNoPeerHasSpace(long availableMebibytes, int expectedPartCount)
+  void copyIsPendingUntilAPeerHasSpace(long availableMebibytes, int expectedPartCount)
       throws IOException {
-    sendNumberedMessages();
     workers.receiver.backupHost().setAvailableBytes(availableMebibytes << 20);
+    sendNumberedMessages();
 
-    assertThat(recordCut(workers.sender)).succeedsWithin(TIMEOUT);
+    workers.sender.freeze(new Epoch(2));
 
     await()
         .atMost(TIMEOUT)
         .until(() -> getParts(workers.receiver, new Epoch(2)).size() == expectedPartCount);
+    assertThat(workers.sender.describeCut(COPY_BYTES).getCopyPending()).isTrue();
+    workers.receiver.backupHost().setAvailableBytes(1L << 40);
+    waitUntilPeerHasTheCut();
+    assertThat(readQueueFrom(workers.receiver, 1)).isEqualTo(createPayloads(1, QUEUE_LENGTH));
   }
 
   @Test
-  void backupContainsWhatASupersededReceiverHasConsumed() throws IOException {
+  void copyIsPendingAgainWhenItsHolderLeavesThePeers() {
+    sendNumberedMessages();
+    workers.sender.freeze(new Epoch(2));
+    waitUntilPeerHasTheCut();
+
+    workers.sender.service().applyTopology(Topology.getDefaultInstance());
+
+    await().atMost(TIMEOUT).until(() -> workers.sender.describeCut(COPY_BYTES).getCopyPending());
+  }
+
+  @Test
+  void backupSkipsWhatHasBeenConsumedUntilTheReceiverIsSuperseded() throws IOException {
+    workers.sender.service().applyTopology(Topology.getDefaultInstance());
     sendNumberedMessages();
     try (Task receiver = workers.receiver.connect()) {
       for (int receivedCount = 0; receivedCount < QUEUE_LENGTH; ) {
         receivedCount += receiver.receiveBatch(QUEUE_LENGTH).size();
       }
     }
-    Endpoint endpoint = (Endpoint) workers.sender.endpoint().getTaskEndpoint();
-    assertThat(endpoint.getUnconsumedRanges()).noneMatch(range -> range.getFirstSequence() == 1);
+    setSenderPeer(workers.receiver.address());
+    workers.sender.freeze(new Epoch(2));
+    waitUntilPeerHasTheCut();
+    assertThatThrownBy(() -> readQueueFrom(workers.receiver, 1)).hasMessageContaining("no copy");
 
-    endpoint.updateReceiver(workers.receiver.attempt().toBuilder().setNumber(2).build());
+    workers
+        .sender
+        .endpoint()
+        .getTaskEndpoint()
+        .updateReceiver(workers.receiver.attempt().toBuilder().setNumber(2).build());
 
-    assertThat(recordCut(workers.sender)).succeedsWithin(TIMEOUT);
-    await()
-        .atMost(TIMEOUT)
-        .ignoreExceptions()
-        .untilAsserted(
-            () ->
-                assertThat(readQueueFrom(workers.receiver, 1))
-                    .isEqualTo(createPayloads(1, QUEUE_LENGTH)));
+    waitUntilPeerHasTheCut();
+    assertThat(readQueueFrom(workers.receiver, 1)).isEqualTo(createPayloads(1, QUEUE_LENGTH));
   }
 
   @Test
@@ -543,10 +586,18 @@ class ChannelServiceTest {
         .containsEntry("account", "{\"balance\":10}");
   }
 
-  private static CompletableFuture<List<Integer>> recordCut(WorkerPair.Node node) {
-    CompletableFuture<List<Integer>> recorded = new CompletableFuture<>();
-    node.endpoint().getTaskEndpoint().recordCut(new Epoch(2), recorded::complete);
-    return recorded;
+  private void setSenderPeer(WorkerAddress peer) {
+    workers.sender.service().applyTopology(Topology.newBuilder().addPeers(peer).build());
+  }
+
+  private void waitUntilPeerHasTheCut() {
+    await().atMost(TIMEOUT).until(() -> !workers.sender.describeCut(0).getCopyPending());
+  }
+
+  private Map<Path, Long> listBackupSizes() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("worker-1/backups"))) {
+      return files.collect(Collectors.toMap(file -> file, file -> file.toFile().length()));
+    }
   }
 
   private String readError(byte[] request) throws IOException {
@@ -579,6 +630,7 @@ class ChannelServiceTest {
     var request =
         CutPartsRequest.newBuilder()
             .addAttempts(workers.sender.attempt())
+            .putOwnerNonces(0, 1)
             .setEpoch(epoch.value())
             .build();
     return workers
@@ -590,7 +642,7 @@ class ChannelServiceTest {
 
   private List<String> readQueueFrom(WorkerPair.Node node, int firstSequence) throws IOException {
     int messageCount = QUEUE_LENGTH - firstSequence + 1;
-    MessagesRequest.Builder request = MessagesRequest.newBuilder();
+    MessagesRequest.Builder request = MessagesRequest.newBuilder().setOwnerNonce(1);
     request
         .getRangeBuilder()
         .setSender(workers.sender.attempt())
@@ -608,8 +660,14 @@ class ChannelServiceTest {
                 TIMEOUT)) {
       DataInputStream input = new DataInputStream(new BufferedInputStream(stream.getInputStream()));
       List<String> payloads = new ArrayList<>();
-      while (payloads.size() < messageCount) {
-        payloads.add(new String(input.readNBytes(input.readInt()), UTF_8));
+      for (byte[] prefix = input.readNBytes(Integer.BYTES);
+          prefix.length > 0;
+          prefix = input.readNBytes(Integer.BYTES)) {
+        payloads.add(new String(input.readNBytes(ByteBuffer.wrap(prefix).getInt()), UTF_8));
+      }
+      if (payloads.size() < messageCount) {
+        // A backup yields a bounded prefix.
+        payloads.addAll(readQueueFrom(node, firstSequence + payloads.size()));
       }
       return payloads;
     }

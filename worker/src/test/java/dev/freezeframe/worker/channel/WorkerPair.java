@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.channel;
 
+import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
@@ -12,6 +13,7 @@ import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.netty.NettyTransport;
 import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.transport.tls.CertificateAuthority;
+import dev.freezeframe.worker.attempt.CopyBudget;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.cut.FakeBackupHost;
 import dev.freezeframe.worker.sandbox.SandboxProcess;
@@ -42,7 +44,14 @@ final class WorkerPair implements AutoCloseable {
 
     void freeze(Epoch epoch) {
       endpoint.getTaskEndpoint().closeGate();
-      endpoint.getTaskEndpoint().recordCut(epoch, _ -> {});
+      endpoint.getTaskEndpoint().recordCut(epoch);
+    }
+
+    /** Returns what the acknowledgement of the recorded cut would carry now. */
+    Acknowledgement describeCut(long maxCopyBytes) {
+      Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
+      endpoint.getTaskEndpoint().describeCut(acknowledgement, new CopyBudget(maxCopyBytes));
+      return acknowledgement.build();
     }
 
     void stop() {
@@ -88,7 +97,7 @@ final class WorkerPair implements AutoCloseable {
     String worker = "worker-" + task;
     Transport transport = createTransport(NodeIdentity.ofWorker(worker));
     FakeBackupHost backupHost = new FakeBackupHost();
-    backupHost.setEpoch("r-1", 2);
+
     ChannelService service =
         ChannelService.start(
             transport,

@@ -1,12 +1,13 @@
 package dev.freezeframe.worker.cut;
 
-import dev.freezeframe.protocol.RunEpochs;
+import dev.freezeframe.protocol.StoredBackups;
+import java.util.function.Predicate;
 
 /** A disk and a leader whose answers a test sets. */
 public final class FakeBackupHost implements BackupHost {
   volatile long availableBytes = 1L << 40;
   volatile boolean wasNearlyFull;
-  volatile RunEpochs runEpochs = RunEpochs.getDefaultInstance();
+  volatile Predicate<StoredBackups.Backup> isObsolete = _ -> false;
 
   @Override
   public long getIncarnationNonce() {
@@ -24,15 +25,13 @@ public final class FakeBackupHost implements BackupHost {
   }
 
   @Override
-  public RunEpochs fetchRunEpochs() {
-    return runEpochs;
+  public StoredBackups findObsoleteBackups(StoredBackups stored) {
+    return StoredBackups.newBuilder()
+        .addAllBackups(stored.getBackupsList().stream().filter(isObsolete).toList())
+        .build();
   }
 
   public void setAvailableBytes(long byteCount) {
     availableBytes = byteCount;
-  }
-
-  public void setEpoch(String run, long epoch) {
-    runEpochs = RunEpochs.newBuilder().putEpochs(run, epoch).build();
   }
 }

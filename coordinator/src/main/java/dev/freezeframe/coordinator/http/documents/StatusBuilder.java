@@ -13,6 +13,7 @@ import dev.freezeframe.coordinator.inspection.TaskStatuses;
 import dev.freezeframe.coordinator.reuse.ManifestReplacements;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.AttemptTiming;
 import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.EpochEvent;
@@ -81,6 +82,13 @@ public final class StatusBuilder {
         summary.epoch(),
         summary.state(),
         report.missingTasks().stream().map(this::describeMissingTask).toList(),
+        report.lostTasks().stream().sorted().map(this::describeLostTask).toList(),
+        report.freeze().unreachableWorkers().stream()
+            .map(
+                worker ->
+                    new RunStatus.UnreachableWorker(worker.worker().value(), worker.taskCount()))
+            .toList(),
+        report.freeze().isCutReplicated(),
         header.getHitsList().stream().map(this::describeHit).toList(),
         summary.pausedBy(),
         pause.getReason().isEmpty() ? null : pause.getReason(),
@@ -98,7 +106,7 @@ public final class StatusBuilder {
         header.getIsOpen(),
         summary.elapsedMs(),
         RunDocuments.describeEvent(run, run.history().getLast()),
-        report.freezeTiming().map(this::describeTiming).orElse(null),
+        report.freeze().timing().map(this::describeTiming).orElse(null),
         commandEpoch,
         restart,
         repeated);
@@ -118,6 +126,12 @@ public final class StatusBuilder {
         missing.attempt().getNumber(),
         missing.worker().value(),
         Json.formatEnum(missing.reason()));
+  }
+
+  private RunStatus.LostTask describeLostTask(int task) {
+    AttemptState attempt = run.tasks().get(task).getCurrent();
+    return new RunStatus.LostTask(
+        getTaskName(task), attempt.getNumber(), attempt.getWorker().getWorker());
   }
 
   private RunStatus.Hit describeHit(BreakpointHit hit) {
@@ -244,6 +258,8 @@ public final class StatusBuilder {
     return new FreezeTimingInfo(
         toMillis(timing.pauseCommit().plus(timing.collection()).plus(timing.frozenCommit())),
         toMillis(timing.pauseCommit()),
+        toMillis(timing.halfCollected()),
+        toMillis(timing.ninetyPercentCollected()),
         toMillis(timing.collection()),
         toMillis(timing.frozenCommit()),
         timing.slowestWorkers().stream().map(this::describeSlowTask).toList());
@@ -251,10 +267,7 @@ public final class StatusBuilder {
 
   private FreezeTimingInfo.SlowTask describeSlowTask(FreezeTiming.WorkerTiming timing) {
     AttemptTiming attempt = timing.slowestAttempt();
-    long workerMicros =
-        attempt.getSafepointMicros()
-            + attempt.getConfirmationMicros()
-            + attempt.getRecordingMicros();
+    long workerMicros = attempt.getSafepointMicros() + attempt.getConfirmationMicros();
     long networkMicros =
         Math.max(0, TimeUnit.MICROSECONDS.convert(timing.roundTrip()) - workerMicros);
     return new FreezeTimingInfo.SlowTask(
@@ -263,8 +276,7 @@ public final class StatusBuilder {
         toMillis(timing.roundTrip()),
         networkMicros / 1e3,
         attempt.getSafepointMicros() / 1e3,
-        attempt.getConfirmationMicros() / 1e3,
-        attempt.getRecordingMicros() / 1e3);
+        attempt.getConfirmationMicros() / 1e3);
   }
 
   private static double toMillis(Duration duration) {

@@ -37,6 +37,7 @@ final class WaitExplainer {
   private final RunView run;
   private final SchedulingView scheduling;
   private final ClusterView cluster;
+  private final Set<Integer> lostTasks;
   private final Map<Integer, BreakpointHit> hitsByTask = new HashMap<>();
   private final Map<Integer, Integer> failedAncestorsByTask = new HashMap<>();
   private final long availableMachineCount;
@@ -46,6 +47,7 @@ final class WaitExplainer {
     this.run = report.run();
     this.scheduling = report.scheduling();
     this.cluster = cluster;
+    this.lostTasks = report.lostTasks();
     List<WorkerAddress> availableWorkers =
         cluster.workers().values().stream()
             .map(worker -> worker.getRegistration().getAddress())
@@ -162,6 +164,11 @@ final class WaitExplainer {
     }
     if (!worker.getRegistration().getIncarnation().equals(incarnation)) {
       return createWait(WaitReason.WORKER, "restarted worker " + incarnation.getWorker());
+    }
+    if (lostTasks.contains(task)) {
+      return createWait(
+          WaitReason.RESUME,
+          "a resume, since " + incarnation.getWorker() + " has lost the attempt");
     }
     BreakpointHit hit = hitsByTask.get(task);
     if (hit != null) {

@@ -67,7 +67,8 @@ record EventRoute(ApiServices services) implements RouteGroup {
       sentEpoch = status.epoch();
       sentStatus = Optional.of(status);
       report =
-          RunReports.completeReport(services.coordinator(), waitForChange(report.run().header()));
+          RunReports.awaitFreezeCommit(
+              services.coordinator(), waitForChange(report.run().header()));
     }
   }
 

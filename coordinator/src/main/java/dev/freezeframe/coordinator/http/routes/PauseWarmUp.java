@@ -4,6 +4,8 @@ import dev.freezeframe.api.Json;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.epoch.Acknowledgements;
+import dev.freezeframe.coordinator.epoch.FreezeStatus;
 import dev.freezeframe.coordinator.epoch.FreezeTiming;
 import dev.freezeframe.coordinator.epoch.MissingTask;
 import dev.freezeframe.coordinator.http.JsonRequests;
@@ -32,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Parses a pause and builds its reply on synthetic values. Otherwise the first pause on a replica,
@@ -88,6 +91,8 @@ public final class PauseWarmUp {
             Duration.ZERO,
             Duration.ZERO,
             Duration.ZERO,
+            Duration.ZERO,
+            Duration.ZERO,
             List.of(
                 new FreezeTiming.WorkerTiming(
                     new WorkerId(NAME), Duration.ZERO, AttemptTiming.getDefaultInstance())));
@@ -100,9 +105,14 @@ public final class PauseWarmUp {
         run,
         Map.of(),
         List.of(0),
-        List.of(missing),
         List.of(),
-        Optional.of(timing),
-        SchedulingView.EMPTY);
+        SchedulingView.EMPTY,
+        new FreezeStatus(
+            List.of(missing),
+            Set.of(0),
+            List.of(new FreezeStatus.UnreachableWorker(new WorkerId(NAME), 1, false)),
+            false,
+            Optional.of(timing),
+            new Acknowledgements(0)));
   }
 }

@@ -92,7 +92,7 @@ record RestartRoute(
                 parsed.run(), command, parsed.getTimeout(CommandRequest.DEFAULT_RESTART_TIMEOUT)));
     CommandResult result =
         new CommandResult(
-            applied.commandEpoch(), RunReports.completeReport(service, applied.report()));
+            applied.commandEpoch(), RunReports.awaitFreezeCommit(service, applied.report()));
     // A repeated command has previewed a second restart, which did not happen.
     boolean repeated = !result.commandEpoch().isAfter(before.getEpoch());
     return StatusBuilder.buildRestartReply(

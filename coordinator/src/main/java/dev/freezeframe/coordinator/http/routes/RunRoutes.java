@@ -53,7 +53,7 @@ record RunRoutes(CoordinatorService service) implements RouteGroup {
                 exchange.getPathParameter("run"),
                 header -> condition.endsWait(RunDocuments.getState(header)),
                 timeout));
-    exchange.sendJson(StatusBuilder.buildStatus(RunReports.completeReport(service, report)));
+    exchange.sendJson(StatusBuilder.buildStatus(RunReports.awaitFreezeCommit(service, report)));
   }
 
   private void sendHistory(ApiExchange exchange) throws IOException, InterruptedException {

@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /**
  * P1: while a run is paused, only attempts that its status names as missing execute, and none
- * succeeds.
+ * succeeds. One that it names as lost never executes again.
  */
 final class FreezeCheck extends RunCheck {
   static final String FROZEN_COUNT = "frozen epochs";
@@ -64,10 +64,13 @@ final class FreezeCheck extends RunCheck {
     Function<String, Interval> stoppedIntervals = run.computeStoppedIntervals(status);
     for (Execution execution : run.listExecutions()) {
       Attempt attempt = execution.getAttempt();
-      if (status.missing().contains(attempt)) {
+      boolean isLost = status.lost().contains(attempt);
+      if (status.missing().contains(attempt) && !isLost) {
         continue;
       }
-      Interval stopped = stoppedIntervals.apply(attempt.task());
+      Interval paused = stoppedIntervals.apply(attempt.task());
+      Interval stopped =
+          isLost ? new Interval(paused.startMs(), RunRecords.END_OF_TIME_MS) : paused;
       for (Activity heartbeats : execution.listActivities(Activity.Kind.HEARTBEAT)) {
         expectThat(
             !hasHeartbeatWithin(heartbeats.time(), stopped),

@@ -128,6 +128,7 @@ public sealed interface Event {
       long epoch,
       RunState state,
       Set<Attempt> missing,
+      Set<Attempt> lost,
       int succeededCount)
       implements OfRun {}
 

@@ -80,7 +80,7 @@ public final class RandomDebugger {
 
   private void debugPausedRun() throws IOException, InterruptedException {
     pauseAndInspect();
-    if (lastStatus.state() == RunState.FROZEN && random.nextInt(4) == 0) {
+    if (lastStatus.state().isPaused() && random.nextInt(4) == 0) {
       List<TaskInfo> frozenTasks =
           run.listTasks(TaskQuery.ALL.withState(TaskStatus.FROZEN).withPage(0, 100));
       if (!frozenTasks.isEmpty()) {

@@ -192,7 +192,7 @@ public final class RecordedRun {
     }
   }
 
-  /** The attempts of a restarted or fenced worker can stay missing until the run is resumed. */
+  /** The attempts of a fenced worker can stay missing until the run is resumed. */
   private boolean lacksOnlyLostAttempts(RunStatus status) {
     if (status.missingTasks().isEmpty()) {
       return false;
@@ -202,10 +202,7 @@ public final class RecordedRun {
             .filter(node -> node.state() == NodeInfo.State.FENCED)
             .map(NodeInfo::id)
             .collect(toSet());
-    return status.missingTasks().stream()
-        .allMatch(
-            task ->
-                task.reason().equals("worker_restarted") || fencedWorkers.contains(task.worker()));
+    return status.missingTasks().stream().allMatch(task -> fencedWorkers.contains(task.worker()));
   }
 
   /** Reads the cut of the paused run and resumes it. Returns the longest queue's length. */
@@ -350,6 +347,9 @@ public final class RecordedRun {
                 status.epoch(),
                 status.state(),
                 missing,
+                status.lostTasks().stream()
+                    .map(task -> new Attempt(task.task(), task.attempt()))
+                    .collect(toSet()),
                 status.countTasks(TaskStatus.SUCCEEDED)));
     status.extraRetries().stream()
         .map(

@@ -90,6 +90,7 @@ class HistoryCheckerTest extends SampleHistoryFixture {
             1,
             RunState.FROZEN,
             Set.of(),
+            Set.of(),
             2));
     expectViolation(P1_TRUTHFUL_FREEZE, "had both 1 and 2 succeeded tasks");
   }

@@ -165,7 +165,8 @@ final class SampleHistory {
 
   void putStatus(String name, long startMs, long epoch, RunState state, Attempt... missing) {
     events.put(
-        name, new StatusReply(RUN, createInterval(startMs), epoch, state, Set.of(missing), 1));
+        name,
+        new StatusReply(RUN, createInterval(startMs), epoch, state, Set.of(missing), Set.of(), 1));
   }
 
   void putCut(String name, long sent, long received) {

@@ -1,14 +1,15 @@
 package dev.freezeframe.simulator.fleet;
 
+import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.worker.attempt.CopyBudget;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskExecution;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -108,9 +109,10 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   }
 
   @Override
-  public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {
-    onRecorded.accept(List.of());
-  }
+  public void recordCut(Epoch epoch) {}
+
+  @Override
+  public void describeCut(Acknowledgement.Builder acknowledgement, CopyBudget budget) {}
 
   @Override
   public Map<String, String> getVariables() {

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.channel.endpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelPull;
@@ -63,6 +65,7 @@ public final class ChannelHub {
           sender == null ? null : sender.getOutbox().findChannel(pull.getReceiver().getTask());
       if (channel != null) {
         channel.handlePull(origin, pull);
+        requireNonNull(sender).getCutRecorder().reportIfCopied();
       } else if (!pull.getCancelled()) {
         // The attempt is not prepared yet or is gone. Keeping the pull would leak it if it is gone.
         origin.sendData(PullAnswers.createUnavailable(pull));

@@ -63,10 +63,26 @@ final class ChannelLog {
         : new LogView(entry.getKey(), entry.getValue(), spilledBytes, copyTail());
   }
 
-  /** Returns an upper bound of the size of the records from {@code firstSequence} on. */
-  long getMaxBytesFrom(long firstSequence) {
-    Map.Entry<Long, Long> entry = offsetsBySequence.floorEntry(firstSequence);
-    return getSizeBytes() - (entry == null ? 0 : entry.getValue());
+  /** Returns the first indexed position at or after {@code minOffset}, or else the log's end. */
+  LogPosition findBoundary(LogPosition start, long minOffset) {
+    for (var entry : offsetsBySequence.tailMap(start.messageCount(), false).entrySet()) {
+      if (entry.getValue() >= minOffset) {
+        return new LogPosition(entry.getKey() - 1, entry.getValue());
+      }
+    }
+    return getEnd();
+  }
+
+  /** Copies those of the bytes between two positions that are not spilled. */
+  ByteString copyUnspilledBytes(LogPosition start, LogPosition end) {
+    long offset = Math.max(start.offset(), spilledBytes);
+    return offset < end.offset()
+        ? copyBytes(offset, Math.toIntExact(end.offset() - offset))
+        : ByteString.EMPTY;
+  }
+
+  LogPosition getEnd() {
+    return new LogPosition(messageCount, getSizeBytes());
   }
 
   long getSpilledBytes() {

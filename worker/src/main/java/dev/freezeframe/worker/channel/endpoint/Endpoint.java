@@ -1,20 +1,17 @@
 package dev.freezeframe.worker.channel.endpoint;
 
+import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.Epoch;
-import dev.freezeframe.protocol.LogRange;
+import dev.freezeframe.worker.attempt.CopyBudget;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt's channels, variables and part of the cut. Thread-safe.
@@ -26,51 +23,6 @@ public final class Endpoint implements TaskEndpoint {
   /** The final state, and the records that the caller has to add to the log files. */
   public record FinalState(EndpointState state, List<LogStorage.Chunk> unspilledChunks) {}
 
-  /** A part whose variables are added outside the lock, since a task can have 500,000. */
-  private static final class PartSnapshot {
-    private CutPart part;
-    private Map<String, String> missingVariables;
-
-    PartSnapshot(CutPart withoutVariables, Map<String, String> variables) {
-      this.part = withoutVariables;
-      this.missingVariables = variables;
-    }
-
-    synchronized CutPart buildPart() {
-      if (!missingVariables.isEmpty()) {
-        part =
-            part.toBuilder()
-                .setEndpoint(part.getEndpoint().toBuilder().putAllVariables(missingVariables))
-                .build();
-        missingVariables = Map.of();
-      }
-      return part;
-    }
-  }
-
-  /**
-   * A recorded cut. Counters and variables cannot change while calls are suspended, so they are
-   * copied at the first read. A receiver can have thousands, which would delay the freeze.
-   */
-  private final class Cut {
-    final Epoch epoch;
-    private final CutPart.Stage recordedStage = stage;
-    private final List<String> waitingCalls = dispatcher.describeWaitingCalls();
-    private @Nullable PartSnapshot part;
-    CompletableFuture<?> backup = CompletableFuture.completedFuture(true);
-
-    Cut(Epoch epoch) {
-      this.epoch = epoch;
-    }
-
-    PartSnapshot getPart() {
-      if (part == null) {
-        part = takeSnapshot(createPart(recordedStage, waitingCalls).setEpoch(epoch.value()));
-      }
-      return part;
-    }
-  }
-
   private final WorkerContext context;
   private final AttemptId attempt;
   private final Inbox inbox;
@@ -80,10 +32,8 @@ public final class Endpoint implements TaskEndpoint {
   private final TransferMonitor transferMonitor;
   private final Listener listener;
   private final List<Runnable> safepointCallbacks = new ArrayList<>();
-  private Supplier<CompletableFuture<?>> cutListener =
-      () -> CompletableFuture.completedFuture(true);
+  private final CutRecorder cuts;
   private CutPart.Stage stage = CutPart.Stage.NOT_STARTED;
-  private Optional<Cut> cut = Optional.empty();
 
   Endpoint(WorkerContext context, AttemptId attempt, Listener listener) {
     this.context = context;
@@ -94,20 +44,15 @@ public final class Endpoint implements TaskEndpoint {
     this.listener = listener;
     this.dispatcher = new CallDispatcher(context, inbox, outbox, variables, listener);
     this.transferMonitor = new TransferMonitor(context, listener::onDelayChanged);
+    this.cuts = new CutRecorder(context, inbox, outbox, listener::onCutCopyChanged);
   }
 
   public AttemptId getAttempt() {
     return attempt;
   }
 
-  /**
-   * Sets an action that follows each newly recorded cut and must not block. The cut is reported as
-   * recorded once its result has completed.
-   */
-  public void setCutListener(Supplier<CompletableFuture<?>> listener) {
-    synchronized (context) {
-      cutListener = listener;
-    }
+  public CutRecorder getCutRecorder() {
+    return cuts;
   }
 
   /** Creates the channels, given the names of the tasks at their other ends by task index. */
@@ -201,7 +146,7 @@ public final class Endpoint implements TaskEndpoint {
   @Override
   public void openGate(Gate gate) {
     synchronized (context) {
-      cut = Optional.empty();
+      cuts.clearCut();
       safepointCallbacks.clear();
       dispatcher.openGate(gate);
     }
@@ -224,24 +169,17 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
-  public void recordCut(Epoch epoch, Consumer<List<Integer>> onRecorded) {
-    List<Integer> consumedSenders;
-    CompletableFuture<?> backup;
+  public void recordCut(Epoch epoch) {
     synchronized (context) {
       dispatcher.suspendCalls();
-      if (cut.isEmpty() || !cut.get().epoch.equals(epoch)) {
-        cut = Optional.of(new Cut(epoch));
-        cut.get().backup = cutListener.get();
-      }
-      consumedSenders = inbox.getConsumedSenders();
-      backup = cut.get().backup;
+      cuts.recordCut(epoch, stage, this::takeSnapshot);
     }
-    var _ = backup.thenRun(() -> onRecorded.accept(consumedSenders));
   }
 
-  public boolean hasRecordedCut(Epoch epoch) {
+  @Override
+  public void describeCut(Acknowledgement.Builder acknowledgement, CopyBudget budget) {
     synchronized (context) {
-      return cut.isPresent() && cut.get().epoch.equals(epoch);
+      cuts.describeCut(acknowledgement, budget);
     }
   }
 
@@ -365,35 +303,22 @@ public final class Endpoint implements TaskEndpoint {
 
   /** Returns the part recorded since the gate was last open, without its processes. */
   public Optional<CutPart> getRecordedPart() {
-    Optional<PartSnapshot> snapshot;
-    synchronized (context) {
-      snapshot = cut.map(Cut::getPart);
-    }
-    return snapshot.map(PartSnapshot::buildPart);
+    return cuts.findRecordedPart()
+        .map(
+            recorded ->
+                recorded.snapshot().buildPart().toBuilder()
+                    .setAttempt(attempt)
+                    .setEpoch(recorded.epoch().value())
+                    .build());
   }
 
   /** Returns the current values, without processes. */
   public CutPart getLivePart() {
     PartSnapshot snapshot;
     synchronized (context) {
-      snapshot = takeSnapshot(createPart(stage, dispatcher.describeWaitingCalls()));
+      snapshot = takeSnapshot();
     }
-    return snapshot.buildPart();
-  }
-
-  /** Returns ranges that cover every message in flight from this attempt. */
-  public List<LogRange> getUnconsumedRanges() {
-    synchronized (context) {
-      return outbox.getUnconsumedRanges();
-    }
-  }
-
-  /** Returns an upper bound of the size of the records in {@code range}. */
-  public long getMaxRangeBytes(LogRange range) {
-    synchronized (context) {
-      OutboundChannel channel = outbox.findChannel(range.getReceiver());
-      return channel == null ? 0 : channel.getLog().getMaxBytesFrom(range.getFirstSequence());
-    }
+    return snapshot.buildPart().toBuilder().setAttempt(attempt).build();
   }
 
   /** Returns a view of the log to {@code receiver} that starts at or before the given message. */
@@ -421,7 +346,7 @@ public final class Endpoint implements TaskEndpoint {
     transferMonitor.setEnabled(false);
     markExited();
     outbox.releaseResources();
-    cut = Optional.empty();
+    cuts.clearCut();
   }
 
   private void markExited() {
@@ -438,16 +363,14 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
-  private CutPart.Builder createPart(CutPart.Stage partStage, List<String> waitingCalls) {
-    return CutPart.newBuilder()
-        .setAttempt(attempt)
-        .setStage(partStage)
-        .setEndpoint(getCounters())
-        .addAllWaitingCalls(waitingCalls);
-  }
-
-  private PartSnapshot takeSnapshot(CutPart.Builder withoutVariables) {
-    return new PartSnapshot(withoutVariables.build(), variables.getValues());
+  private PartSnapshot takeSnapshot() {
+    return new PartSnapshot(
+        CutPart.newBuilder()
+            .setStage(stage)
+            .setEndpoint(getCounters())
+            .addAllWaitingCalls(dispatcher.describeWaitingCalls())
+            .build(),
+        variables);
   }
 
   private EndpointState.Builder getCounters() {

@@ -76,6 +76,10 @@ final class Inbox {
         .toList();
   }
 
+  boolean hasChannels() {
+    return !senderNames.isEmpty();
+  }
+
   boolean hasSenderClosedBeforeCommit() {
     return hasSenderClosedBeforeCommit;
   }

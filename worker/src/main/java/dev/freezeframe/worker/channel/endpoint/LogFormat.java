@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.SavedChannel;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The format of a channel log: records that each hold a 32-bit payload length, a 64-bit epoch and
@@ -42,6 +44,18 @@ public final class LogFormat {
         .putInt(payloadBytes)
         .putLong(epoch.value())
         .flip();
+  }
+
+  /** Returns the payloads of whole records. */
+  static List<ByteString> splitPayloads(ByteString records) {
+    ByteBuffer buffer = records.asReadOnlyByteBuffer().slice();
+    List<ByteString> payloads = new ArrayList<>();
+    for (int start = 0; start < records.size(); ) {
+      int end = start + getRecordBytes(buffer, start);
+      payloads.add(records.substring(start + RECORD_HEADER_BYTES, end));
+      start = end;
+    }
+    return payloads;
   }
 
   /** Counts the records, and refuses bytes that do not end at a record boundary. */

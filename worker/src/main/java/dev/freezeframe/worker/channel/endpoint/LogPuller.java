@@ -243,7 +243,11 @@ final class LogPuller {
   private void sendPull(int maxBytes) {
     changeState(State.AWAITING_ANSWER);
     ChannelPull pull =
-        createPull().setMaxBytes(maxBytes).setReceivedCount(buffer.getReceivedCount()).build();
+        createPull()
+            .setMaxBytes(maxBytes)
+            .setReceivedCount(buffer.getReceivedCount())
+            .setReceivedBytes(buffer.getReceivedBytes())
+            .build();
     if (source.hasLive()) {
       context.network.sendPull(source.getLive(), pull);
     } else {

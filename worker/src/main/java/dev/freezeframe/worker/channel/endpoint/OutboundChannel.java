@@ -21,9 +21,12 @@ final class OutboundChannel {
 
   private final WorkerContext context;
   private final ChannelLog log;
+  private final Runnable onReceiverReplaced;
   private final Runnable onDisturbedReceiverReplaced;
   private Optional<Epoch> closeEpoch = Optional.empty();
   private @Nullable Subscription subscription;
+  private int receiverAttemptNumber = 1;
+  private LogPosition consumedPosition = LogPosition.START;
   private boolean pullPending;
   private OptionalInt frozenDistance = OptionalInt.empty();
 
@@ -31,7 +34,9 @@ final class OutboundChannel {
   private boolean withheld;
   private boolean closedBeforeCommit;
 
-  OutboundChannel(WorkerContext context, Runnable onDisturbedReceiverReplaced) {
+  OutboundChannel(
+      WorkerContext context, Runnable onReceiverReplaced, Runnable onDisturbedReceiverReplaced) {
+    this.onReceiverReplaced = onReceiverReplaced;
     this.onDisturbedReceiverReplaced = onDisturbedReceiverReplaced;
     this.context = context;
     this.log = new ChannelLog(context.pagePool);
@@ -57,17 +62,18 @@ final class OutboundChannel {
     close(epoch);
   }
 
-  /**
-   * Returns a lower bound of the messages that the receiver's current attempt has consumed.
-   *
-   * @param minAttemptNumber the receiver's attempts before this one are superseded
-   */
-  long getConsumedCount(int minAttemptNumber) {
-    return subscription != null
-            && subscription.origin().isOpen()
-            && subscription.pull().getReceiver().getNumber() >= minAttemptNumber
-        ? subscription.pull().getReceivedCount()
-        : 0;
+  /** Returns a lower bound of what the receiver's current attempt has consumed. */
+  LogPosition getConsumedPosition() {
+    return consumedPosition;
+  }
+
+  /** Learns an attempt of the receiver. What earlier ones have consumed is in flight again. */
+  void updateReceiver(int attemptNumber) {
+    if (attemptNumber > receiverAttemptNumber) {
+      receiverAttemptNumber = attemptNumber;
+      consumedPosition = LogPosition.START;
+      onReceiverReplaced.run();
+    }
   }
 
   void handlePull(PullOrigin origin, ChannelPull pull) {
@@ -80,6 +86,12 @@ final class OutboundChannel {
         onDisturbedReceiverReplaced.run();
       }
       subscription = new Subscription(origin, pull);
+      updateReceiver(pull.getReceiver().getNumber());
+      if (pull.getReceiver().getNumber() == receiverAttemptNumber
+          && pull.getReceivedBytes() > consumedPosition.offset()
+          && pull.getReceivedBytes() <= log.getSizeBytes()) {
+        consumedPosition = new LogPosition(pull.getReceivedCount(), pull.getReceivedBytes());
+      }
       pullPending = !pull.getCancelled();
       servePull();
       if (frozenDistance.isPresent()) {

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.Epoch;
-import dev.freezeframe.protocol.LogRange;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.worker.channel.endpoint.LogStorage.Chunk;
 import java.time.Duration;
@@ -33,7 +32,8 @@ final class Outbox {
   private final Runnable onSpilled;
   private final Runnable onDisturbedReceiverReplaced;
   private final Map<Integer, OutboundChannel> channels = new TreeMap<>();
-  private final Map<String, OutboundChannel> channelsByName = new HashMap<>();
+  private final Map<String, Integer> receiversByName = new HashMap<>();
+  private final LogCopies copies = new LogCopies(channels);
 
   /** The current attempt numbers of restarted receivers, which can arrive before the channels. */
   private final Map<Integer, Integer> receiverAttemptNumbers = new HashMap<>();
@@ -57,14 +57,25 @@ final class Outbox {
   }
 
   void addChannel(int receiver, String receiverName) {
-    OutboundChannel channel = new OutboundChannel(context, onDisturbedReceiverReplaced);
+    OutboundChannel channel =
+        new OutboundChannel(
+            context, () -> copies.markChanged(receiver), onDisturbedReceiverReplaced);
     channel.setFrozenDistance(frozenDistance);
     channels.put(receiver, channel);
-    channelsByName.put(receiverName, channel);
+    receiversByName.put(receiverName, receiver);
+    channel.updateReceiver(receiverAttemptNumbers.getOrDefault(receiver, 1));
   }
 
   void updateReceiver(AttemptId receiver) {
     receiverAttemptNumbers.merge(receiver.getTask(), receiver.getNumber(), Math::max);
+    OutboundChannel channel = channels.get(receiver.getTask());
+    if (channel != null) {
+      channel.updateReceiver(receiver.getNumber());
+    }
+  }
+
+  LogCopies getCopies() {
+    return copies;
   }
 
   @Nullable OutboundChannel findChannel(int receiver) {
@@ -72,27 +83,29 @@ final class Outbox {
   }
 
   Reply sendMessages(Request.Send send, Epoch epoch) {
-    OutboundChannel channel = channelsByName.get(send.receiver());
-    if (channel == null) {
+    Integer receiver = receiversByName.get(send.receiver());
+    if (receiver == null) {
       return refuseUnknownReceiver(send.receiver());
     }
+    OutboundChannel channel = requireNonNull(channels.get(receiver));
     if (channel.isClosed()) {
       return new Reply.Refusal("the channel to \"%s\" is closed".formatted(send.receiver()));
     }
     for (ByteString payload : send.payloads()) {
       unspilledBytes += channel.getLog().appendMessage(epoch, payload);
     }
+    copies.markChanged(receiver);
     channel.servePull();
     startSpill();
     return Reply.Status.OK;
   }
 
-  Reply closeChannel(String receiver, Epoch epoch) {
-    OutboundChannel channel = channelsByName.get(receiver);
-    if (channel == null) {
-      return refuseUnknownReceiver(receiver);
+  Reply closeChannel(String receiverName, Epoch epoch) {
+    Integer receiver = receiversByName.get(receiverName);
+    if (receiver == null) {
+      return refuseUnknownReceiver(receiverName);
     }
-    channel.close(epoch);
+    requireNonNull(channels.get(receiver)).close(epoch);
     return Reply.Status.OK;
   }
 
@@ -142,7 +155,8 @@ final class Outbox {
   void releaseResources() {
     channels.values().forEach(OutboundChannel::releaseResources);
     channels.clear();
-    channelsByName.clear();
+    receiversByName.clear();
+    copies.forgetCopies();
   }
 
   void addCounters(EndpointState.Builder state) {
@@ -153,25 +167,6 @@ final class Outbox {
               .setSentCount(entry.getValue().getLog().getMessageCount())
               .setClosed(entry.getValue().isClosed()));
     }
-  }
-
-  List<LogRange> getUnconsumedRanges() {
-    List<LogRange> ranges = new ArrayList<>();
-    channels.forEach(
-        (receiver, channel) -> {
-          long consumedCount =
-              channel.getConsumedCount(receiverAttemptNumbers.getOrDefault(receiver, 1));
-          if (consumedCount < channel.getLog().getMessageCount()) {
-            ranges.add(
-                LogRange.newBuilder()
-                    .setSender(attempt)
-                    .setReceiver(receiver)
-                    .setFirstSequence(consumedCount + 1)
-                    .setMessageCount(channel.getLog().getMessageCount() - consumedCount)
-                    .build());
-          }
-        });
-    return ranges;
   }
 
   List<Chunk> getUnspilledChunks() {

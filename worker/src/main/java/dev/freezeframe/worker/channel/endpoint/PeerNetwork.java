@@ -34,8 +34,6 @@ public interface PeerNetwork {
     /** Passes {@code data} to {@link ChannelHub#handleData} on the receiver's worker. */
     void sendData(ChannelData data);
 
-    boolean isOpen();
-
     /** Reserves memory for an answer, unless too many bytes are waiting for the network. */
     default boolean tryReserveBytes(int byteCount) {
       return true;

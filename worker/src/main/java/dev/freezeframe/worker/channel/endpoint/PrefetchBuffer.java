@@ -18,6 +18,7 @@ final class PrefetchBuffer {
   private final Queue<Chunk> chunks = new ArrayDeque<>(1);
   private long memoryBytes;
   private long receivedCount;
+  private long receivedBytes;
 
   PrefetchBuffer(ReceiveWindow window) {
     this.window = window;
@@ -43,6 +44,11 @@ final class PrefetchBuffer {
     return receivedCount;
   }
 
+  /** Returns the size in the log of the messages taken so far. */
+  long getReceivedBytes() {
+    return receivedBytes;
+  }
+
   Epoch getNextEpoch() {
     ByteBuffer cursor = chunks.element().cursor();
     return LogFormat.getEpoch(cursor, cursor.position());
@@ -56,6 +62,7 @@ final class PrefetchBuffer {
       removeChunk();
     }
     receivedCount++;
+    receivedBytes += end - start;
     return chunk.records().substring(start + LogFormat.RECORD_HEADER_BYTES, end);
   }
 

@@ -8,6 +8,8 @@ import org.pcollections.TreePMap;
 
 /** The JSON values that one attempt has published, within the stated limits. */
 final class Variables {
+  private static final int ENTRY_OVERHEAD_BYTES = 6;
+
   /** Persistent, so that reading all variables takes constant time under the worker's lock. */
   private PSortedMap<String, String> values = TreePMap.empty();
 
@@ -37,6 +39,11 @@ final class Variables {
   /** Returns an immutable snapshot. */
   Map<String, String> getValues() {
     return values;
+  }
+
+  /** Returns about the size of the variables in a serialized part. */
+  long estimateSerializedBytes() {
+    return totalBytes + (long) ENTRY_OVERHEAD_BYTES * values.size();
   }
 
   private static int countBytes(String text) {

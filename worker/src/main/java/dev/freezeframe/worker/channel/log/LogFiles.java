@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LogRange;
 import dev.freezeframe.protocol.SavedChannel;
+import dev.freezeframe.worker.channel.endpoint.LogChunk;
 import dev.freezeframe.worker.channel.endpoint.LogFormat;
 import dev.freezeframe.worker.channel.endpoint.LogStorage;
 import dev.freezeframe.worker.channel.endpoint.LogView;
@@ -164,6 +165,18 @@ public final class LogFiles implements LogStorage, AutoCloseable {
       records = new SequenceInputStream(spilled, records);
     }
     return new LogReader(records, range.getFirstSequence() - view.startSequence());
+  }
+
+  /** Returns the records of a chunk of a live log. */
+  public ByteString readChunk(AttemptId sender, LogChunk chunk) throws IOException {
+    LogChunk.Range range = chunk.range();
+    int spilledBytes = range.getSizeBytes() - chunk.tail().size();
+    if (spilledBytes == 0) {
+      return chunk.tail();
+    }
+    long offset = range.start().offset();
+    InputStream spilled = openSpilled(sender, range.receiver(), offset, offset + spilledBytes);
+    return LogFile.readBytes(spilled, spilledBytes).concat(chunk.tail());
   }
 
   /** Opens the log of a finished sender at the first message of {@code range}. */

@@ -1,13 +1,13 @@
 package dev.freezeframe.worker.channel.log;
 
-import dev.freezeframe.files.Digests;
+import com.google.protobuf.ByteString;
 import dev.freezeframe.worker.channel.endpoint.LogFormat;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 
 /** Reads the records of a channel log in order. A log that ends too early is an error. */
@@ -33,21 +33,19 @@ public final class LogReader implements Closeable {
     return payload;
   }
 
-  /** Copies the next {@code recordCount} records and returns their size in bytes. */
-  public long copyRecords(long recordCount, OutputStream output) throws IOException {
-    long byteCount = 0;
+  /** Writes the next {@code recordCount} payloads, each preceded by its length. */
+  public void copyPayloads(long recordCount, DataOutputStream output) throws IOException {
     for (long index = 0; index < recordCount; index++) {
       byte[] payload = readPayload();
-      output.write(header.array());
+      output.writeInt(payload.length);
       output.write(payload);
-      byteCount += header.capacity() + payload.length;
     }
-    return byteCount;
   }
 
-  /** Copies the next {@code byteCount} bytes, which are not records. */
-  public void copyBytes(long byteCount, OutputStream output) throws IOException {
-    Digests.copyBytes(input, byteCount, output);
+  /** Returns the next record with its header. */
+  public ByteString readRecord() throws IOException {
+    byte[] payload = readPayload();
+    return ByteString.copyFrom(header.array()).concat(ByteString.copyFrom(payload));
   }
 
   @Override

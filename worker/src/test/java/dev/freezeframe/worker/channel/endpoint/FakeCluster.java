@@ -94,10 +94,5 @@ final class FakeCluster {
       transferredBytes += data.getRecords().size();
       frames.add(() -> getHub(self).handleData(data));
     }
-
-    @Override
-    public boolean isOpen() {
-      return true;
-    }
   }
 }

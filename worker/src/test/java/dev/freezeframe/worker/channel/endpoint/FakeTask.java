@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Digest;
@@ -13,6 +14,7 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.SavedChannel;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.worker.attempt.CopyBudget;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -162,10 +164,11 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
 
   /** Records a cut and returns the consumed senders. */
   List<Integer> freeze(Epoch epoch) {
-    List<Integer> consumedSenders = new ArrayList<>();
     endpoint.closeGate();
-    endpoint.recordCut(epoch, consumedSenders::addAll);
-    return consumedSenders;
+    endpoint.recordCut(epoch);
+    Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
+    endpoint.describeCut(acknowledgement, new CopyBudget(0));
+    return acknowledgement.getConsumedSendersList();
   }
 
   EndpointState getRecordedState() {
