@@ -44,7 +44,8 @@ class CutBackupIT {
     String owner = run.getTask("sender").path("worker").asText();
     Path backups =
         cluster
-            .getNodeDirectory(owner.equals("worker-1") ? "worker-2" : "worker-1")
+            .getDirectory()
+            .resolve(owner.equals("worker-1") ? "worker-2" : "worker-1")
             .resolve("data/channels/backups");
     run.pause();
     waitUntil("the cut is replicated", () -> run.getStatus().path("cut_replicated").asBoolean());

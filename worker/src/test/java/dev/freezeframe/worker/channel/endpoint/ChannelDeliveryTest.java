@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.Epoch;
+import dev.freezeframe.protocol.PartCopy;
+import dev.freezeframe.worker.attempt.CopyBudget;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -105,18 +109,26 @@ class ChannelDeliveryTest {
   }
 
   @Test
-  void replaysLogToRestartedReceiver() {
+  void replaysLogToRestartedReceiver() throws IOException {
     sender.send(RECEIVER, "a");
     assertThat(receiver.receiveAvailable()).containsExactly("a");
     sender.send(RECEIVER, "b");
     cluster.runPendingEvents();
-    assertThat(sender.endpoint.getUnconsumedRanges().getFirst().getFirstSequence()).isEqualTo(2);
+    sender.endpoint.recordCut(new Epoch(2));
+    assertThat(getFirstCopiedSequence()).isEqualTo(2);
 
     receiver.destroy();
     cluster.runPendingEvents();
+    sender.endpoint.updateReceiver(receiver.endpoint.getAttempt().toBuilder().setNumber(2).build());
 
-    assertThat(sender.endpoint.getUnconsumedRanges().getFirst().getFirstSequence()).isEqualTo(1);
+    assertThat(getFirstCopiedSequence()).isEqualTo(1);
     assertThat(startReceiver(2).receiveAvailable()).containsExactly("a", "b");
+  }
+
+  private long getFirstCopiedSequence() throws IOException {
+    Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
+    sender.endpoint.describeCut(acknowledgement, new CopyBudget(1000));
+    return PartCopy.parseFrom(acknowledgement.getPartCopy()).getTails(0).getFirstSequence();
   }
 
   @Test
