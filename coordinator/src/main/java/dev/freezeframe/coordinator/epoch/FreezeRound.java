@@ -32,7 +32,7 @@ final class FreezeRound {
   private static final int REPORTED_SLOWEST_WORKER_COUNT = 5;
 
   /** A connected worker that has not answered for this long counts as unreachable. */
-  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(500);
 
   private record Received(EpochReport report, long arrivalNanos) {}
 

@@ -68,7 +68,8 @@ class DebugRoutesTest {
     assertThat(status.missingTasks())
         .hasSize(30_000)
         .contains(
-            new RunStatus.MissingTask("compile/7", 1, ApiCluster.WORKER_ID, "worker_unreachable"));
+            new RunStatus.MissingTask(
+                "compile/7", 1, ApiCluster.WORKER_ID, "not_yet_acknowledged"));
     assertThat(status.countTasks(TaskStatus.FROZEN)).isZero();
     assertThat(client.listTasks(run, TaskQuery.ALL.withState(TaskStatus.RUNNING)).tasks())
         .hasSize(30_000);
