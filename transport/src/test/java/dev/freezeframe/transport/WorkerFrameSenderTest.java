@@ -2,6 +2,7 @@ package dev.freezeframe.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.WorkerFrame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +31,25 @@ class WorkerFrameSenderTest {
 
     // A failed isEqualTo would print 64 MiB.
     assertThat(connection.receivedFrames.equals(frames)).isTrue();
+  }
+
+  @Test
+  void acknowledgementsOvertakeALargeReport() {
+    EpochReport acknowledgement = EpochReport.newBuilder().setEpoch(2).build();
+    WorkerFrame.Builder later = createReport(2, 0).toBuilder();
+    later.getReportBuilder().addEpochs(acknowledgement);
+
+    sender.sendFrame(createReport(1, 8 << 20));
+    sender.sendFrame(later.build());
+
+    assertThat(connection.receivedFrames)
+        .extracting(frame -> frame.getRelayed().getReportsList())
+        .containsExactly(List.of(acknowledgement));
+    while (connection.unsentBytes > 0) {
+      connection.unsentBytes = 0;
+      sender.sendPendingFrames();
+    }
+    assertThat(connection.receivedFrames).hasSize(3).endsWith(createReport(2, 0));
   }
 
   @Test

@@ -108,7 +108,7 @@ final class FreezeRound {
           placement.disposition() != Assignment.Disposition.EXECUTE
               || (acknowledgement != null
                   && !acknowledgement.getCopyPending()
-                  && cluster.isCurrent(placement.incarnation()));
+                  && cluster.isLive(placement.incarnation()));
     }
     setMembership(incompleteWorkers, worker, !isComplete);
     setMembership(unreplicatedWorkers, worker, !isReplicated);

@@ -30,7 +30,8 @@ final class LostTasks {
 
   /** Returns whether the attempt has died with its worker, or its worker has reported it lost. */
   boolean isLost(int task, Placement placement) {
-    if (!cluster.isCurrent(placement.incarnation())) {
+    if (!cluster.isCurrent(placement.incarnation())
+        || run.getTask(task).getCurrent().getWorkerExited()) {
       return true;
     }
     Acknowledgements.Entry entry = acknowledgements.findEntry(task, placement.attemptNumber());

@@ -109,7 +109,7 @@ class TruthfulFreezeIT {
       waitUntil(
           "the worker is fenced",
           () ->
-              cluster.getClient().listNodes().stream()
+              cluster.getClient().listNodes().nodes().stream()
                   .anyMatch(node -> node.state() == NodeInfo.State.FENCED));
       waitForMissingTasks(run, lostTasks, "worker_unreachable");
       assertThat(run.getStatus().path("lost_tasks")).isEmpty();

@@ -40,6 +40,9 @@ final class SocketOptions {
   /** The highest priority that needs no privilege. The kernel's queues send its packets first. */
   private static final int INTERACTIVE_PRIORITY = 6;
 
+  /** What has entered the kernel's send buffer can no longer be overtaken. */
+  private static final int MAX_UNSENT_CONTROL_BYTES = 128 << 10;
+
   /** The lowest value that the kernel accepts. */
   private static final int MAX_RETRANSMISSION_TIMEOUT_MS = 1_000;
 
@@ -89,6 +92,7 @@ final class SocketOptions {
         // In this order, because the TOS field also sets a priority.
         config.setTrafficClass(LOW_LATENCY_TOS);
         config.setOption(SO_PRIORITY, INTERACTIVE_PRIORITY);
+        config.setTcpNotSentLowAt(MAX_UNSENT_CONTROL_BYTES);
         // Linear timeouts need the initial slow start to end, and under BBR a loss does not end it.
         config.setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
         config.setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
