@@ -1,4 +1,4 @@
-# A frozen cut is lost before a slow backup (open)
+# A frozen cut is lost before a slow backup
 
 - **Found by** a model tester. A worker dies after `frozen`, while its peer is stalled or full, or a long queue is still being copied.
 - **Cause:** The acknowledgement waits at most 700 ms for the copy.
@@ -13,6 +13,6 @@
 
   Hedged uploads and copies that outlast an epoch would shorten some of these, but 400 MB cannot cross that link in a second. A freeze
   within about a second is the stronger promise, and an incomplete cut says that it is incomplete.
-- **Kept:** Four peers instead of three, and the reason `backup_pending` during the wait.
-- **Tests:** `CutBackupIT#frozenCutSurvivesItsWorkerAlthoughThePeerWasSlow` and `#frozenCutSurvivesItsWorkerAlthoughNoPeerHadSpace`, expected to fail.
-  `#stalledPeerDoesNotKeepARunFromFreezing` covers the bound.
+- **Fix:** The acknowledgement carries the copy, and the status says when a larger one has followed: see
+  [freeze-without-waiting-for-copies](../freeze-without-waiting-for-copies.md).
+- **Tests:** `CutBackupIT#frozenCutSurvivesItsWorkerAlthoughThePeerWasSlow` and `#queueForWhichNoPeerHasSpaceIsReportedAndItsCountersSurvive`.

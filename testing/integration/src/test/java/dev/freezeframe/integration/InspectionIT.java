@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.InspectionClient;
@@ -120,15 +121,16 @@ class InspectionIT {
     JsonNode snapshot = run.runJson("snapshot");
     String senderWorker = snapshot.at("/tasks/0/worker").asText();
 
-    // A backup is visible from outside only while its owner does not answer.
-    waitUntil(
-        "the backup is readable",
-        () -> {
-          cluster.suspendNode(senderWorker);
-          boolean complete = run.runCommand("snapshot").parseJson().path("complete").asBoolean();
-          cluster.resumeNode(senderWorker);
-          return complete;
-        });
+    waitUntil("the cut is replicated", () -> run.getStatus().path("cut_replicated").asBoolean());
+    for (JsonNode task : snapshot.path("tasks")) {
+      if (task.path("state").asText().equals("frozen")
+          && task.path("worker").asText().equals(senderWorker)) {
+        ((ObjectNode) task).put("from_copy", true).putArray("processes");
+      }
+    }
+
+    cluster.suspendNode(senderWorker);
+    assertThat(run.runJson("snapshot")).isEqualTo(snapshot);
     cluster.killNode(senderWorker);
     assertThat(run.runJson("snapshot")).isEqualTo(snapshot);
 
@@ -136,6 +138,9 @@ class InspectionIT {
         .map(ClusterNode::id)
         .filter(id -> !id.equals(senderWorker))
         .forEach(cluster::killNode);
+    assertThat(run.runJson("channels").at("/channels/0/in_flight").asInt())
+        .isEqualTo(SENT_COUNT - RECEIVED_COUNT);
+    cluster.killNode(cluster.findLeader().id());
     JsonNode channels = run.runCommand("channels").parseJson();
     assertThat(channels.path("complete").asBoolean(true)).isFalse();
     assertThat(channels.path("unavailable").findValuesAsText("task"))

@@ -1,0 +1,56 @@
+# A freeze that waits for no copy
+
+## Problem
+
+At 817b4cac a worker copied its share of a cut to a peer before it acknowledged, for at most 700 ms. At full size that wait was 700 of a
+freeze's 754 ms ([the table](where-time-goes.md)), because the copy shared a connection and a disk with terabytes of artifacts. Every
+pause, step and restart copied every queue again and listed every process. The wait still guaranteed nothing: a worker that died after
+the timeout took its part with it (`cut-is-lost-before-slow-backup`).
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Wait for the peer without a timeout | Tried earlier: 39 s with a slow peer ([the bug](bugs/cut-is-lost-before-slow-backup.md)). |
+| Acknowledge at once and copy afterwards | This was 897d5b6f, which lost the cut of a worker that died right after `frozen`. |
+| Put the parts into the record that commits `frozen` | It survives everything, but puts an estimated 2 MB for 30,000 tasks behind a quorum's fsync, and into every snapshot. |
+| Send the parts to all three replicas | It survives a failover, but not a restart of the replicas, and triples the frames of each relay. |
+| Send every message that may be in flight with the acknowledgement | A sender learns of a consumption only with the next pull, so each channel's last message counts: an estimated 6.7 MB for 60,000 channels. |
+| Replicate messages continuously and nothing else | A message that is sent just before the pause has no copy yet. |
+| **Both: messages go to a peer every 200 ms, and the acknowledgement carries the part and what the peer lacks** | Chosen. The acknowledgement has to reach the leader anyway, so `frozen` implies the copy. |
+
+The leader keeps the copies as unparsed bytes. Workers that are alive send them again to a new leader. For a worker that is dead by then,
+a peer gets the part too, but only once the freeze has lasted a second, so that a series of steps writes no files.
+
+What does not fit the acknowledgement cannot be made safe by the time of `frozen`: 400 MB do not cross a link in 40 ms. The status says
+so in `cut_replicated` instead of hiding it behind a timeout.
+
+## Details that took a second attempt
+
+- **Which messages to copy.** Only those in flight would be the least, but a restart of the receiver puts the whole log in flight, at the
+  moment of a freeze. The whole log would send a fast stream twice. So the copy starts at the first message, and skips ahead only when
+  the receiver is over 1 MiB ahead of it.
+- **A part outlives its epoch.** With a dead worker no longer blocking `frozen`, a restart leads to a frozen epoch that the dead worker has
+  never seen. Its part is the same, since its task could not execute, and the run's history proves that without asking anyone.
+- **A worker cannot tell that by itself.** It can miss a resume and see the next pause. So a holder's file names the latest epoch that
+  its owner has confirmed, and only the leader extends that.
+- **The process list is no longer copied.** It needs procfs, and describes processes that have died with their worker.
+
+## Lost and missing
+
+A fenced worker's tasks used to be `lost` and missing at once, although they come back intact if the worker does. A restarted worker's
+tasks are certainly dead, yet kept the run partially frozen. Now `lost` needs a fact: a new incarnation, a reported exit or a reported kill.
+
+## Tests that were replaced
+
+| Test | Now |
+| --- | --- |
+| `CutBackupIT#frozenCutSurvivesItsWorkerAlthoughNoPeerHadSpace`, a known issue | It asked for a second copy without a place for one. Its successor requires that the status says so, and that the counters survive. |
+| `InspectionIT#cutSurvivesDeathOfWorkerAndNamesWhatDiesWithItsBackup` | The snapshot must be equal but for the processes. The counters are lost only once the leader has died too. |
+| `TruthfulFreezeIT`, `FreezeRaceTest` with a restarted worker | The run is `frozen`, and names the lost tasks. The simulator checks that they are really dead. |
+
+The changed timing made seed 22 of the simulator's `--contention all` find an unrelated stall: a claim whose timeout had grown to 160 s
+excluded the task for which the claimed worker's receivers waited. Such a claim now expires after 10 s.
+
+## Measurements
+
