@@ -54,3 +54,22 @@ excluded the task for which the claimed worker's receivers waited. Such a claim 
 
 ## Measurements
 
+One otherwise idle virtual machine with 32 AMD EPYC vCPUs. Old and new alternated, and each value is one run, in milliseconds. The last
+column also has the stop by ptrace alone, which was written at the same time.
+
+| | 817b4cac | This change | With the new stop |
+| --- | --- | --- | --- |
+| One idle channel, median of 5 pauses | 27, 28, 28 | | 19, 19, 22 |
+| 3,000,000 queued messages of 100 bytes | 719, 719, 719 | | 12, 18, 14 |
+| 3,000 tasks with `flink_cut` traffic, p50 | 641, 626, 858 | 139, 109, 141 | 79, 71, 76 |
+| The same, p99 | 2,016, 2,738, 2,854 | 3,260, 1,670, 2,653 | 158, 205, 216 |
+| Pauses per run | 15 | 100 | 100 |
+| A restart in that frozen run, median of 3 | 181, 162, 142 | | 19, 17, 17 |
+
+The 3,000-task runs of the last column were on another machine of the same kind, without 817b4cac between them. Those of the middle
+column were ended before their checks. Every run of 817b4cac, and two of the last column, failed the check that no task runs again because
+it may read a clock.
+
+The guess that the backup was also the tail was wrong: by itself this change takes four fifths off the median and leaves the p99 at
+seconds. That goes with the old stop. Of the remaining 75 ms, 51 to 56 are the kernel's confirmation on the slowest worker, 4 to 5 the network
+and the report with its copies, and 5 to 7 the two commits.

@@ -28,6 +28,8 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
+          <!-- The class of a deleted message stays here and breaks the next build of an existing checkout, so raise the number then. -->
+          <outputDirectory>${project.build.directory}/generated-sources/protobuf-2</outputDirectory>
         </configuration>
         <executions>
           <execution>
