@@ -73,3 +73,14 @@ it may read a clock.
 The guess that the backup was also the tail was wrong: by itself this change takes four fifths off the median and leaves the p99 at
 seconds. That goes with the old stop. Of the remaining 75 ms, 51 to 56 are the kernel's confirmation on the slowest worker, 4 to 5 the network
 and the report with its copies, and 5 to 7 the two commits.
+
+## What a review found
+
+- **A lost task could come back.** A copy of a worker's directory replaces the fenced original, which makes its tasks `lost`. Once the copy
+  was fenced too, the original could join again, with a cooperative task that ran on to its safepoint in a `frozen` run. A flag in each
+  attempt would have needed a check wherever a worker's liveness is tested. Instead, the original waits until its attempts are superseded.
+- **`cut_replicated` stayed true while a worker's only peer was silent**, because only a change of holder forgot the copies. Forgetting
+  them on every failure would replace a whole file by its first chunk after a mere stall, so they are kept and count as pending.
+- **The simulator took any failed attempt for dead**, and so would have missed its lacking acknowledgement. It now requires the cause `LOST`.
+- **Two failures can lose a part** (`early-double-failure-loses-part`). Copying it to the peer at once only shortens that window to 200 ms,
+  and writes a file per task in every step. Closing it needs the copy on a second replica before `frozen`.

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.membership;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
+import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.DesiredState;
 import dev.freezeframe.protocol.EpochReport;
@@ -18,6 +19,7 @@ import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerReport;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +46,10 @@ public final class Sessions {
   private final Consumer<Consumer<Boolean>> quorum;
   private final List<SessionListener> listeners = new ArrayList<>();
   private final Map<WorkerId, WorkerSession> sessions = new HashMap<>();
+
+  /** The workers with a proposed {@code worker_joined}, which {@link #mayJoin} cannot see yet. */
+  private final Set<WorkerId> joiningWorkers = new HashSet<>();
+
   private long lastSessionId;
 
   public Sessions(
@@ -216,6 +222,7 @@ public final class Sessions {
       session.state = WorkerSession.State.JOINING;
       session.incarnation = registration.getIncarnation();
       session.initialAppliedBatch = hello.getAppliedBatch();
+      joiningWorkers.add(session.getWorker());
       // Committed even if nothing changes, which orders the session after a fence in flight.
       proposals.propose(
           LogRecord.newBuilder().setWorkerJoined(registration),
@@ -231,6 +238,8 @@ public final class Sessions {
   private boolean mayJoin(WorkerId worker, WorkerDescriptor registration) {
     return WorkerId.of(registration.getIncarnation()).equals(worker)
         && WorkerId.of(registration.getAddress()).equals(worker)
+        && !joiningWorkers.contains(worker)
+        && !isReplacedWithAttempts(registration.getIncarnation())
         && cluster
             .findWorker(worker)
             .map(
@@ -239,12 +248,27 @@ public final class Sessions {
             .orElse(true);
   }
 
+  /**
+   * A paused run counts the attempts of a replaced incarnation as lost, and can be frozen without
+   * them. They must never execute again, so that incarnation waits until they are superseded.
+   */
+  private boolean isReplacedWithAttempts(Incarnation incarnation) {
+    return !cluster.isCurrent(incarnation)
+        && cluster.getActiveRuns().stream()
+            .flatMap(run -> run.getPlacements(WorkerId.of(incarnation)).values().stream())
+            .anyMatch(
+                placement ->
+                    placement.disposition() == Assignment.Disposition.EXECUTE
+                        && placement.incarnation().equals(incarnation));
+  }
+
   private static boolean isSameInstallation(WorkerDescriptor known, WorkerDescriptor joining) {
     return known.getInstallationId().equals(joining.getInstallationId())
         && known.getAddress().getMachine().equals(joining.getAddress().getMachine());
   }
 
   private void establishSession(WorkerSession session, LeaseRequest leaseRequest) {
+    joiningWorkers.remove(session.getWorker());
     if (session.state == WorkerSession.State.JOINING) {
       session.state = WorkerSession.State.ESTABLISHED;
       session.leaving = leaseRequest.getLeaving();

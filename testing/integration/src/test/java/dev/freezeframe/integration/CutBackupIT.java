@@ -4,6 +4,7 @@ import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -32,6 +33,47 @@ class CutBackupIT {
     assertThat(run.pauseThroughApi().cutReplicated()).isTrue();
     cluster.killNode(owner);
     cluster.resumeNode(peer);
+
+    expectCompleteCut(run, 3);
+  }
+
+  @Test
+  void cutIsNotReplicatedWhileItsOnlyPeerIsSilent() {
+    TaskProbe probe = cluster.createProbe();
+    TestRun run = submitSender(probe, 40, 100_000);
+    sendMessages(probe);
+    String owner = run.getTask("sender").path("worker").asText();
+    String peer = owner.equals("worker-1") ? "worker-2" : "worker-1";
+    run.pause();
+    waitUntil("the cut is replicated", () -> run.getStatus().path("cut_replicated").asBoolean());
+
+    cluster.suspendNode(peer);
+    try {
+      waitUntil("the copy is pending", () -> !run.getStatus().path("cut_replicated").asBoolean());
+    } finally {
+      cluster.resumeNode(peer);
+    }
+
+    waitUntil("the cut is replicated", () -> run.getStatus().path("cut_replicated").asBoolean());
+    cluster.killNode(owner);
+    expectCompleteCut(run, 40);
+  }
+
+  @Test
+  @KnownIssue("early-double-failure-loses-part")
+  void frozenCutSurvivesItsWorkerAndTheLeaderBeforeAPeerHasThePart() {
+    TaskProbe probe = cluster.createProbe();
+    TestRun run = submitSender(probe, 3, 10);
+    String owner = run.getTask("sender").path("worker").asText();
+    // Without a peer, the state of the freeze's first second lasts until the failures.
+    cluster.killNode(owner.equals("worker-1") ? "worker-2" : "worker-1");
+    sendMessages(probe);
+    run.pause();
+
+    cluster.killNode(owner);
+    cluster.killNode("coordinator-1");
+    cluster.start();
+    run.waitForTaskState("sender", "lost");
 
     expectCompleteCut(run, 3);
   }

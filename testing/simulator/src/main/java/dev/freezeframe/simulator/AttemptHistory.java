@@ -65,6 +65,10 @@ final class AttemptHistory {
 
   int sourceUpdateCount;
   boolean succeeded;
+
+  /** The attempt has terminated with the cause {@code LOST}. */
+  boolean isLost;
+
   boolean hasLocalOutputs;
   boolean continuedExternally;
 

@@ -197,7 +197,7 @@ final class PromiseChecker {
     boolean isOwnerGone =
         !simulation.getWorker(owner.getWorker()).getRegistration().getIncarnation().equals(owner);
     return findAttempt(attempt)
-        .map(found -> found.task.isGone() && (isOwnerGone || !found.history.succeeded))
+        .map(found -> found.task.isGone() && (isOwnerGone || found.history.isLost))
         .orElse(isOwnerGone);
   }
 

@@ -145,6 +145,7 @@ final class SimulatedAttempt implements TaskExecution {
     if (task.kill()) {
       simulation.events.writeTrace(this, "terminates with", cause);
       history.succeeded = cause == Termination.Cause.SUCCESS && history.abandonedSenders.isEmpty();
+      history.isLost = cause == Termination.Cause.LOST;
       history.hasUnconfirmedTimeout = endpoint.hasUnconfirmedTimeout();
       scheduleIo(
           () -> {

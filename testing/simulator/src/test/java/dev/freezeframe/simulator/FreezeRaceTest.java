@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.epoch.FreezeStatus;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.MissingAttempt.Reason;
 import dev.freezeframe.protocol.RunHeader.State;
 import dev.freezeframe.protocol.TaskState;
@@ -119,6 +120,32 @@ final class FreezeRaceTest {
     assertThat(report.run().header().getState()).isEqualTo(State.FROZEN);
     assertThat(report.lostTasks()).containsExactly(0);
     assertThat(scenario.finishRun()).containsExactly(2, 2);
+  }
+
+  @Test
+  void replacedIncarnationJoinsOnlyOnceItsLostTasksAreSuperseded() {
+    scenario.addTask(computeFor(600));
+    scenario.startRun();
+    scenario.freezeRun();
+    SimulatedWorker original = scenario.getWorkerOf(0);
+    Incarnation incarnation = original.getRegistration().getIncarnation();
+    original.getProcess().stall(BEYOND_FENCE_TIMEOUT.multipliedBy(2));
+    simulation.network.resetConnections(original.getProcess(), Dialer.CLOSE_DETECTION_MS);
+    var copy =
+        new SimulatedWorker(
+            simulation, original.getAddress().toBuilder().setMachine("other-machine").build());
+    scenario.waitUntil(() -> simulation.state.isLive(copy.getRegistration().getIncarnation()));
+    copy.getProcess().kill();
+    simulation.network.resetConnections(copy.getProcess(), Dialer.CLOSE_DETECTION_MS);
+
+    assertThat(
+            simulation.runUntil(() -> simulation.state.isLive(incarnation), Duration.ofMinutes(1)))
+        .as("the incarnation has joined the frozen run")
+        .isFalse();
+
+    scenario.executeCommand(Commands.createResume());
+    scenario.waitUntil(() -> simulation.state.isLive(incarnation));
+    assertThat(scenario.getAttemptNumbers()).containsExactly(2);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.BackupEntry;
 import dev.freezeframe.protocol.BackupId;
 import dev.freezeframe.protocol.BackupReceipt;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.worker.channel.endpoint.CutRecorder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -22,6 +23,7 @@ abstract sealed class Backup permits PartBackup, MessageBackup {
 
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(2);
 
+  final CutRecorder cuts;
   private final BackupId id;
   private Optional<WorkerAddress> holder = Optional.empty();
   private long fileId = createFileId();
@@ -30,8 +32,9 @@ abstract sealed class Backup permits PartBackup, MessageBackup {
   private long nextCheckNanos;
   private long nextUploadNanos = System.nanoTime();
 
-  Backup(BackupId id) {
+  Backup(BackupId id, CutRecorder cuts) {
     this.id = id;
+    this.cuts = cuts;
   }
 
   /** Returns whether the holder lacks something. */
@@ -75,11 +78,18 @@ abstract sealed class Backup permits PartBackup, MessageBackup {
       nextUploadNanos = System.nanoTime() + REFUSAL_DELAY.toNanos();
     }
     hasWrittenEntry = false;
+    cuts.setPeerSilent(false);
+  }
+
+  /** Records that the holder has not answered the entries that have just been written. */
+  final void failUpload(List<WorkerAddress> peers) {
+    hasWrittenEntry = false;
+    cuts.setPeerSilent(true);
+    failOver(peers);
   }
 
   /** Moves to the peer after the holder, if there is another. */
-  final void failOver(List<WorkerAddress> peers) {
-    hasWrittenEntry = false;
+  private void failOver(List<WorkerAddress> peers) {
     changeHolder(holder.map(current -> peers.get((peers.indexOf(current) + 1) % peers.size())));
   }
 

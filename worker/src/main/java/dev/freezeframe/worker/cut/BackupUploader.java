@@ -123,7 +123,7 @@ final class BackupUploader implements AutoCloseable {
             .log("cannot update a cut backup, retrying");
       }
       hasFailed = true;
-      batch.forEach(backup -> backup.failOver(currentPeers));
+      batch.forEach(backup -> backup.failUpload(currentPeers));
       return false;
     }
   }

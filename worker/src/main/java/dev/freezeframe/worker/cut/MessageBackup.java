@@ -23,14 +23,12 @@ final class MessageBackup extends Backup {
   private static final int BYTES_PER_UPLOAD = 4 << 20;
 
   private final AttemptId attempt;
-  private final CutRecorder cuts;
   private final LogFiles logs;
   private final List<LogChunk.Range> writtenRanges = new ArrayList<>();
 
   MessageBackup(BackupId id, CutRecorder cuts, LogFiles logs) {
-    super(id);
+    super(id, cuts);
     this.attempt = id.getAttempt();
-    this.cuts = cuts;
     this.logs = logs;
   }
 

@@ -10,13 +10,11 @@ import java.util.Optional;
 
 /** The backup of an attempt's counters and variables. An unchanged part only gets a new epoch. */
 final class PartBackup extends Backup {
-  private final CutRecorder cuts;
   private Optional<CutRecorder.RecordedPart> storedPart = Optional.empty();
   private Optional<CutRecorder.RecordedPart> writtenPart = Optional.empty();
 
   PartBackup(BackupId id, CutRecorder cuts) {
-    super(id);
-    this.cuts = cuts;
+    super(id, cuts);
   }
 
   @Override

@@ -96,6 +96,21 @@ class HistoryCheckerTest extends SampleHistoryFixture {
   }
 
   @Test
+  void detectsHeartbeatOfLostAttemptAfterResume() throws IOException {
+    history.events.put(
+        "later status",
+        new StatusReply(
+            SampleHistory.RUN,
+            SampleHistory.createInterval(1500),
+            1,
+            RunState.FROZEN,
+            Set.of(),
+            Set.of(new Attempt("sink", 1)),
+            1));
+    expectViolation(P1_TRUTHFUL_FREEZE, "sink");
+  }
+
+  @Test
   void detectsHeartbeatAfterFrozenReport() throws IOException {
     history.replaceText("sink.1.21", "100 950", "100 1150");
     expectViolation(P1_TRUTHFUL_FREEZE, "sink#1 on machine-2 executed");

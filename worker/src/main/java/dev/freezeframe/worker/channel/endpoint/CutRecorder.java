@@ -53,6 +53,9 @@ public final class CutRecorder {
   private final Runnable onCopyChanged;
   private @Nullable Cut cut;
 
+  /** The latest upload has failed, so the peer's copies may no longer exist. */
+  private boolean isPeerSilent;
+
   CutRecorder(WorkerContext context, Inbox inbox, Outbox outbox, Runnable onCopyChanged) {
     this.context = context;
     this.inbox = inbox;
@@ -90,7 +93,9 @@ public final class CutRecorder {
             .setOmitsVariables(!current.isPartOnLeader);
     boolean hasAllMessages = logCopies.addTails(copy, budget);
     current.isReportedPending =
-        !hasAllMessages || !(current.isPartOnLeader || current.isPartOnPeer);
+        !hasAllMessages
+            || !(current.isPartOnLeader || current.isPartOnPeer)
+            || dependsOnSilentPeer(current);
     acknowledgement
         .addAllConsumedSenders(current.consumedSenders)
         .setPartCopy(copy.build().toByteString())
@@ -171,14 +176,30 @@ public final class CutRecorder {
     }
   }
 
+  /** A silent peer's copies do not count, but are not sent again if it answers and has them. */
+  public void setPeerSilent(boolean isSilent) {
+    synchronized (context) {
+      isPeerSilent = isSilent;
+      if (cut != null && !cut.isReportedPending && dependsOnSilentPeer(cut)) {
+        onCopyChanged.run();
+      }
+      reportIfCopied();
+    }
+  }
+
   /** Also follows a pull, which can show that the uncopied messages have been consumed. */
   void reportIfCopied() {
     if (cut != null
         && cut.isReportedPending
         && (cut.isPartOnLeader || cut.isPartOnPeer)
+        && !dependsOnSilentPeer(cut)
         && logCopies.areMessagesInFlightCopied()) {
       cut.isReportedPending = false;
       onCopyChanged.run();
     }
+  }
+
+  private boolean dependsOnSilentPeer(Cut current) {
+    return isPeerSilent && (!current.isPartOnLeader || logCopies.hasCopiesInFlight());
   }
 }

@@ -125,6 +125,14 @@ final class LogCopies {
         .allMatch(receiver -> findTailStart(receiver).offset() == getLog(receiver).getSizeBytes());
   }
 
+  /** Returns whether the peer has a message that may be in flight. */
+  boolean hasCopiesInFlight() {
+    return copiedRanges.values().stream()
+        .anyMatch(
+            range ->
+                range.end().offset() > getChannel(range.receiver()).getConsumedPosition().offset());
+  }
+
   private LogPosition findCopyStart(int receiver) {
     LogPosition consumed = getChannel(receiver).getConsumedPosition();
     LogChunk.Range copied = copiedRanges.get(receiver);
