@@ -194,8 +194,9 @@ final class PromiseChecker {
 
   /** Returns whether the attempt's worker incarnation has ended, or the watchdog has killed it. */
   boolean isDead(AttemptId attempt, Incarnation owner) {
+    SimulatedWorker worker = simulation.getWorker(owner.getWorker());
     boolean isOwnerGone =
-        !simulation.getWorker(owner.getWorker()).getRegistration().getIncarnation().equals(owner);
+        worker.hasExited() || !worker.getRegistration().getIncarnation().equals(owner);
     return findAttempt(attempt)
         .map(found -> found.task.isGone() && (isOwnerGone || found.history.isLost))
         .orElse(isOwnerGone);

@@ -49,6 +49,7 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
   private Optional<Dialer<SimulatedWorker>> relayDialer = Optional.empty();
   private Topology topology = Topology.getDefaultInstance();
   private long watchdogDeadlineNanos;
+  private boolean hasExited;
 
   SimulatedWorker(Simulation simulation, WorkerAddress address) {
     this.simulation = simulation;
@@ -131,6 +132,7 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
             controller.beginDeparture(
                 () -> {
                   killTasks();
+                  hasExited = true;
                   WorkerFrame exit =
                       WorkerFrame.newBuilder()
                           .setExitedIncarnation(registration.getIncarnation().getNonce())
@@ -143,6 +145,11 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
                   simulation.events.schedule(
                       EXIT_DELAY, () -> simulation.crashNode(this, downtime));
                 }));
+  }
+
+  /** Returns whether this incarnation has killed its tasks and reported its exit. */
+  boolean hasExited() {
+    return hasExited;
   }
 
   /** Kills the tasks, as the kernel does when their worker ends. */
