@@ -58,7 +58,18 @@ One replica, 1,000,000 finished tasks in 279 MB, three alternating runs, in seco
 | Parts of 1 MiB on all cores; fewer hashes per task | 1.5, 1.8, 1.8 | 0.9, 1.3, 1.2 |
 
 Before this, restarting all three replicas with 500,000 tasks took 26 s: 6 s until the snapshot was opened, 10 s for it and 10 s for the log.
-Each replica's JIT compilers used 26 s of CPU time, so that figure mostly measures the shared cores. It has not been measured again, and neither has the cost of more frequent snapshots.
+Each replica's JIT compilers used 26 s of CPU time, so that figure mostly measures the shared cores.
+
+### Snapshots three times as often
+
+300,000 tasks on 1,000 simulated workers, then a restart of all replicas. There were two alternating runs each, while the load of the machine fell from 158 to 52.
+
+| Snapshot after this much log | Log on disk, MB | Restart, s | Completions per second | Leader's CPU time, s |
+| --- | --- | --- | --- | --- |
+| A third of the last snapshot (first and third run) | 38, 38 | 16.5, 14.6 | 11,048, 13,654 | 78, 74 |
+| The size of the last snapshot (second and fourth run) | 71, 71 | 21.9, 15.0 | 8,762, 17,608 | 80, 56 |
+
+The log is half as long. The times follow the machine's load, so they show neither a gain nor a cost, and the comparison needs a quiet machine.
 
 ## The next limits
 
