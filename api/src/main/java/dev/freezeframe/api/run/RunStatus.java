@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lostTasks the tasks of a paused run that are known to be dead
  * @param unreachableWorkers the workers of a paused run that do not answer
+ * @param blockedCalls the calls of frozen tasks that have yet to return
  * @param cutReplicated whether the run is paused and all of its cut has two copies
  * @param taskCounts has an entry for every state
  * @param open whether tasks can be appended, so that the run does not end until it is closed
@@ -33,6 +34,7 @@ public record RunStatus(
     List<MissingTask> missingTasks,
     List<LostTask> lostTasks,
     List<UnreachableWorker> unreachableWorkers,
+    List<BlockedCall> blockedCalls,
     boolean cutReplicated,
     List<Hit> breakpointHits,
     @Nullable String pausedBy,
@@ -57,6 +59,9 @@ public record RunStatus(
 
   /** A live attempt that has not acknowledged the current epoch. */
   public record MissingTask(String task, int attempt, String worker, String reason) {}
+
+  /** A call in which a frozen thread sleeps uninterruptibly. It can still change files. */
+  public record BlockedCall(String task, int attempt, String worker, String call) {}
 
   /** An attempt that is known to be dead. The task runs again after a resume. */
   public record LostTask(String task, int attempt, String worker) {}

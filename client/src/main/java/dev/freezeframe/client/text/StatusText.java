@@ -38,6 +38,16 @@ public final class StatusText {
             "Workers that do not answer",
             status.unreachableWorkers(),
             worker -> worker.worker() + ", with " + Units.formatCount(worker.taskCount(), "task")));
+    lines.addAll(
+        Lines.formatSection(
+            "Blocked calls, which can still change files",
+            status.blockedCalls(),
+            call ->
+                formatAttempt(call.task(), call.attempt())
+                    + " on "
+                    + call.worker()
+                    + ": "
+                    + call.call()));
     if (status.state() == RunState.FROZEN && !status.cutReplicated()) {
       lines.add("Some of the cut has only one copy");
     }

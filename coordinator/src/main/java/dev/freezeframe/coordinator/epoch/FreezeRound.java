@@ -53,6 +53,9 @@ final class FreezeRound {
   /** The checked workers that have an attempt whose share of the cut has less than two copies. */
   private final Set<WorkerId> unreplicatedWorkers = new HashSet<>();
 
+  /** The checked workers that have a stopped attempt with a blocked call. */
+  private final Set<WorkerId> workersWithBlockedCalls = new LinkedHashSet<>();
+
   FreezeRound(
       Run run,
       ClusterState cluster,
@@ -100,10 +103,12 @@ final class FreezeRound {
   void checkWorker(WorkerId worker) {
     boolean isComplete = true;
     boolean isReplicated = true;
+    boolean hasBlockedCall = false;
     for (var placed : run.getPlacements(worker).entrySet()) {
       Placement placement = placed.getValue();
       Acknowledgement acknowledgement = findAcknowledgement(placed.getKey(), placement);
       isComplete &= acknowledgement != null || !mayExecute(placed.getKey(), placement);
+      hasBlockedCall |= acknowledgement != null && acknowledgement.getBlockedCallsCount() > 0;
       isReplicated &=
           placement.disposition() != Assignment.Disposition.EXECUTE
               || (acknowledgement != null
@@ -112,6 +117,25 @@ final class FreezeRound {
     }
     setMembership(incompleteWorkers, worker, !isComplete);
     setMembership(unreplicatedWorkers, worker, !isReplicated);
+    setMembership(workersWithBlockedCalls, worker, hasBlockedCall);
+  }
+
+  List<FreezeStatus.BlockedCall> listBlockedCalls() {
+    List<FreezeStatus.BlockedCall> calls = new ArrayList<>();
+    for (WorkerId worker : workersWithBlockedCalls) {
+      for (var placed : run.getPlacements(worker).entrySet()) {
+        int task = placed.getKey();
+        Acknowledgement acknowledgement = findAcknowledgement(task, placed.getValue());
+        if (acknowledgement != null && !lostTasks.isLost(task, placed.getValue())) {
+          for (String description : acknowledgement.getBlockedCallsList()) {
+            calls.add(
+                new FreezeStatus.BlockedCall(
+                    task, acknowledgement.getAttempt(), worker, description));
+          }
+        }
+      }
+    }
+    return calls;
   }
 
   boolean isComplete() {

@@ -225,6 +225,7 @@ public final class FreezeTracker implements StateListener {
         missingTasks,
         lostTasks,
         unreachableWorkers,
+        pause.round.map(FreezeRound::listBlockedCalls).orElse(List.of()),
         unreachableWorkers.isEmpty()
             && pause.round.filter(FreezeRound::isCutReplicated).isPresent(),
         pause.timing,

@@ -394,7 +394,13 @@ class InspectorTest {
               List.of(),
               null,
               new FreezeStatus(
-                  missingTasks, Set.of(), List.of(), false, Optional.empty(), acknowledgements));
+                  missingTasks,
+                  Set.of(),
+                  List.of(),
+                  List.of(),
+                  false,
+                  Optional.empty(),
+                  acknowledgements));
       default -> throw new UnsupportedOperationException(methodName);
     };
   }

@@ -772,6 +772,11 @@ public final class Attempt {
     }
 
     @Override
+    public void onBlockedCallsChanged() {
+      postEvent(() -> freeze.onBlockedCallsChanged());
+    }
+
+    @Override
     public void onContinuedExternally() {
       postEvent(() -> freeze.onContinuedExternally());
     }

@@ -83,6 +83,7 @@ final class FreezeControl {
   private long stoppedNanos;
 
   private boolean hadExitedAtCut;
+  private boolean hasReportedBlockedCalls;
 
   FreezeControl(
       AttemptId attempt,
@@ -109,7 +110,10 @@ final class FreezeControl {
     processes = nextProcesses;
     stopRequested |= processes == Processes.LAUNCHING;
     if (sameFreeze && stage.compareTo(Stage.ACKNOWLEDGED) >= 0) {
-      // The cut of one epoch is immutable.
+      // The cut of one epoch is immutable, but blocked calls end with their processes.
+      if (hasReportedBlockedCalls) {
+        onProgress.run();
+      }
       return;
     }
     generation++;
@@ -279,6 +283,12 @@ final class FreezeControl {
     }
   }
 
+  void onBlockedCallsChanged() {
+    if (stage == Stage.ACKNOWLEDGED) {
+      onProgress.run();
+    }
+  }
+
   /** The task has moved past its cut, so it stays missing for the rest of the epoch. */
   void onContinuedExternally() {
     isStopConfirmed = false;
@@ -327,8 +337,10 @@ final class FreezeControl {
         Acknowledgement.newBuilder()
             .setTask(attempt.getTask())
             .setAttempt(attempt.getNumber())
+            .addAllBlockedCalls(ports.execution().describeBlockedCalls())
             .setExited(hadExitedAtCut);
     ports.endpoint().describeCut(acknowledgement, budget);
+    hasReportedBlockedCalls = acknowledgement.getBlockedCallsCount() > 0;
     report.addAcknowledgements(acknowledgement);
     AttemptTiming slowest = report.getSlowest();
     if (toMicros(stoppedNanos - freezeStartNanos)

@@ -31,6 +31,11 @@ public interface TaskExecution {
   /** Continues every process and cancels a pending stop. */
   void thawProcesses();
 
+  /** Describes the calls in which stopped threads sleep uninterruptibly. */
+  default List<String> describeBlockedCalls() {
+    return List.of();
+  }
+
   /**
    * Calls back once the last thaw has taken effect, unless the processes end instead. Returns
    * false, and does not call back, if thaws take effect at once.
@@ -131,6 +136,9 @@ public interface TaskExecution {
 
     /** Reports that a pending stop is waiting for a thread inside the kernel. */
     void onStopBlockedByIo();
+
+    /** Reports a change of {@link TaskExecution#describeBlockedCalls}. */
+    void onBlockedCallsChanged();
 
     /** Reports that something other than the worker continued a stopped process. */
     void onContinuedExternally();

@@ -7,6 +7,7 @@ import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import dev.freezeframe.worker.sandbox.StopListener;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +101,11 @@ final class AttemptExecution implements TaskExecution {
               }
 
               @Override
+              public void onBlockedCallsChanged(List<String> descriptions) {
+                listener.onBlockedCallsChanged();
+              }
+
+              @Override
               public void onStopDelayed(StopListener.DelayReason reason) {
                 if (reason == StopListener.DelayReason.UNINTERRUPTIBLE_IO) {
                   listener.onStopBlockedByIo();
@@ -112,6 +118,11 @@ final class AttemptExecution implements TaskExecution {
                 listener.onContinuedExternally();
               }
             });
+  }
+
+  @Override
+  public List<String> describeBlockedCalls() {
+    return sandbox.map(Sandbox::describeBlockedCalls).orElse(List.of());
   }
 
   @Override

@@ -247,10 +247,15 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
+  public List<String> describeBlockedCalls() {
+    return stopRequest.map(StopRequest::describeBlockedCalls).orElse(List.of());
+  }
+
+  @Override
   public void waitForBlockedCalls(Duration timeout) throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
-      List<String> calls = stopRequest.map(StopRequest::describeBlockedCalls).orElse(List.of());
+      List<String> calls = describeBlockedCalls();
       if (calls.isEmpty()) {
         return;
       }

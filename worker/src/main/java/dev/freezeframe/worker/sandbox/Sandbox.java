@@ -99,6 +99,9 @@ public interface Sandbox {
    */
   void waitForBlockedCalls(Duration timeout) throws IOException, InterruptedException;
 
+  /** Describes the calls for which {@link #waitForBlockedCalls} would now wait. */
+  List<String> describeBlockedCalls();
+
   /** Blocks until the log file holds everything that the processes have written so far. */
   void flushLog();
 

@@ -7,6 +7,7 @@ import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.RunSummary;
 import dev.freezeframe.coordinator.control.CommandResult;
 import dev.freezeframe.coordinator.control.RunReport;
+import dev.freezeframe.coordinator.epoch.FreezeStatus;
 import dev.freezeframe.coordinator.epoch.FreezeTiming;
 import dev.freezeframe.coordinator.epoch.MissingTask;
 import dev.freezeframe.coordinator.inspection.TaskStatuses;
@@ -88,6 +89,7 @@ public final class StatusBuilder {
                 worker ->
                     new RunStatus.UnreachableWorker(worker.worker().value(), worker.taskCount()))
             .toList(),
+        report.freeze().blockedCalls().stream().map(this::describeBlockedCall).toList(),
         report.freeze().isCutReplicated(),
         header.getHitsList().stream().map(this::describeHit).toList(),
         summary.pausedBy(),
@@ -126,6 +128,11 @@ public final class StatusBuilder {
         missing.attempt().getNumber(),
         missing.worker().value(),
         Json.formatEnum(missing.reason()));
+  }
+
+  private RunStatus.BlockedCall describeBlockedCall(FreezeStatus.BlockedCall call) {
+    return new RunStatus.BlockedCall(
+        getTaskName(call.task()), call.attemptNumber(), call.worker().value(), call.description());
   }
 
   private RunStatus.LostTask describeLostTask(int task) {

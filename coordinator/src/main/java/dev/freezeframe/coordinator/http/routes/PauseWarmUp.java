@@ -111,6 +111,7 @@ public final class PauseWarmUp {
             List.of(missing),
             Set.of(0),
             List.of(new FreezeStatus.UnreachableWorker(new WorkerId(NAME), 1, false)),
+            List.of(new FreezeStatus.BlockedCall(0, 1, new WorkerId(NAME), NAME)),
             false,
             Optional.of(timing),
             new Acknowledgements(0)));
