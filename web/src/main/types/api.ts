@@ -41,6 +41,7 @@ declare global {
     time: string;
     reason: string;
     task: string | null;
+    further_task_count?: number;
   }
   interface FreezeTiming {
     total_ms: number;

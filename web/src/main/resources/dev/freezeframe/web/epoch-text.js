@@ -2,12 +2,17 @@
 import { formatWords } from "./format.js";
 
 /** @param {HistoryEntry} entry */
-export function describeEpoch({ epoch, command, task, user, reason }) {
+export function describeEpoch({ epoch, command, task, further_task_count, user, reason }) {
   const event =
     command === "breakpoint"
       ? `${task} stopped at a breakpoint of ${user}`
-      : `${formatWords(command)}${task === null ? "" : ` of ${task}`} by ${user}`;
+      : `${formatWords(command)}${task === null ? "" : ` of ${task}${formatFurtherTasks(further_task_count)}`} by ${user}`;
   return `Epoch ${epoch}: ${event}${reason && ` (${reason})`}.`;
+}
+
+/** @param {number | undefined} count */
+export function formatFurtherTasks(count) {
+  return count === undefined ? "" : ` and ${count} more`;
 }
 
 /** Returns a predicate whose subject is the task. @param {TaskInspection} inspection */

@@ -1,6 +1,7 @@
 // The run's epochs, newest first.
 /** @import { RunSession } from "./run-session.js" */
-import { createNote } from "./dom.js";
+import { createBox, createNote } from "./dom.js";
+import { formatFurtherTasks } from "./epoch-text.js";
 import { escapeControls, formatTime, formatWords } from "./format.js";
 import { createTaskLink } from "./route.js";
 import { createTable } from "./table.js";
@@ -21,10 +22,15 @@ export function createHistoryTab(session) {
       createTable(
         ["Epoch", "Command", "Task", "User", "Time", "Reason"],
         entries,
-        ({ epoch, command, task, user, time, reason }) => [
+        ({ epoch, command, task, further_task_count, user, time, reason }) => [
           String(epoch),
           formatWords(command),
-          task !== null && createTaskLink(session.run, task),
+          task !== null &&
+            createBox(
+              "",
+              createTaskLink(session.run, task),
+              formatFurtherTasks(further_task_count),
+            ),
           user,
           formatTime(time),
           createNote(escapeControls(reason)),

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMs how long the reply waits for the command's effect
  * @param ttlMs pause only: the run is resumed after this long
  * @param task restart and step only
+ * @param glob restart only: selects tasks, in place of {@code task}
+ * @param lost restart only: selects the lost tasks, or those among {@code glob}
  * @param command restart only: replaces the task's command
  * @param env restart only: added to the task's environment
  * @param sources restart only: the ID of an upload of replacement source files
@@ -37,6 +39,8 @@ public record CommandRequest(
     @Nullable String reason,
     @Nullable Long ttlMs,
     @Nullable String task,
+    @Nullable String glob,
+    @Nullable Boolean lost,
     @Nullable String command,
     @Nullable Map<String, String> env,
     @Nullable String sources,
@@ -62,6 +66,8 @@ public record CommandRequest(
     private @Nullable String reason;
     private @Nullable Long ttlMs;
     private @Nullable String task;
+    private @Nullable String glob;
+    private @Nullable Boolean lost;
     private @Nullable String command;
     private @Nullable Map<String, String> env;
     private @Nullable String sources;
@@ -105,6 +111,12 @@ public record CommandRequest(
 
     public Builder setTask(String task) {
       this.task = task;
+      return this;
+    }
+
+    public Builder setSelection(String glob, boolean lost) {
+      this.glob = glob;
+      this.lost = lost ? true : null;
       return this;
     }
 
@@ -157,6 +169,8 @@ public record CommandRequest(
           reason,
           ttlMs,
           task,
+          glob,
+          lost,
           command,
           env,
           sources,

@@ -1,5 +1,6 @@
 package dev.freezeframe.api.run;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param command {@code submit}, {@code pause}, {@code breakpoint}, {@code resume}, {@code
  *     restart}, {@code step}, {@code step_end} or {@code cancel}
  * @param task the subject of a restart, step or breakpoint
+ * @param furtherTaskCount how many tasks besides {@code task} a restart has selected
  * @param supersededCount the number of attempts that a restart superseded
  */
 public record HistoryEntry(
@@ -18,4 +20,10 @@ public record HistoryEntry(
     Instant time,
     String reason,
     @Nullable String task,
-    int supersededCount) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer furtherTaskCount,
+    int supersededCount) {
+  /** Returns {@code task} with the number of further ones, as in "a and 2 more". */
+  public @Nullable String formatTasks() {
+    return furtherTaskCount == null ? task : task + " and " + furtherTaskCount + " more";
+  }
+}

@@ -9,9 +9,11 @@ import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.RestartOptions;
 import dev.freezeframe.client.session.DebugSession;
 import dev.freezeframe.client.session.TaskInspector;
+import dev.freezeframe.client.submission.TaskRestart;
 import dev.freezeframe.client.text.InspectionText;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The prompt's commands that begin an epoch. */
@@ -44,7 +46,7 @@ final class ExecutionCommands {
             "step, s, next, n", "[TASK]", "Run only one task to its next stop.", this::stepTask),
         PromptCommand.of(
             "restart",
-            "[TASK] [--command COMMAND] [--env NAME=VALUE] [--source PATH=FILE] [--dry-run]",
+            "[TASK | --all GLOB | --lost] [--command COMMAND] [--env NAME=VALUE] [--source PATH=FILE] [--dry-run]",
             "Rerun a task and its consumers.",
             this::restartTask),
         PromptCommand.of("kill, cancel", "", "Cancel the run.", _ -> cancelRun()));
@@ -74,8 +76,9 @@ final class ExecutionCommands {
 
   private void restartTask(PromptArguments arguments) throws IOException, InterruptedException {
     RestartOptions options = new RestartOptions();
-    String task = debugger.resolveTask(arguments.parseOptions(options));
-    RestartResult result = requireNonNull(session.restartTask(options.toRestart(task)).restart());
+    Optional<String> word = arguments.parseOptions(options);
+    TaskRestart restart = options.toRestart(word, () -> debugger.resolveTask(Optional.empty()));
+    RestartResult result = requireNonNull(session.restartTask(restart).restart());
     session.waitForState(_ -> true);
     if (result.state() != RestartResult.State.DRY_RUN) {
       debugger.setOutcome(

@@ -60,7 +60,7 @@ public final class Tables {
       table.addRow(
           entry.epoch(),
           entry.command(),
-          entry.task(),
+          entry.formatTasks(),
           entry.user(),
           formatTime(entry.time()),
           entry.reason());

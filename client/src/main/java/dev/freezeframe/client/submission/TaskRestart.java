@@ -22,20 +22,28 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A restart of one task, and what it changes.
+ * A restart, and what it changes.
  *
+ * @param task a task ID or, if {@code scope} is not {@link Scope#ONE}, a glob
  * @param sources maps the path of a source in the workflow to the local file that replaces it
  * @param inputs the paths that the task gains as inputs. One that the run lacks is uploaded from
  *     the working directory.
  */
 public record TaskRestart(
     String task,
+    Scope scope,
     @Nullable String command,
     Map<String, String> environment,
     Map<String, Path> sources,
     List<String> inputs,
     boolean rerunConsumers,
     boolean dryRun) {
+  /** Which tasks are restarted. */
+  public enum Scope {
+    ONE,
+    ALL_MATCHING,
+    LOST_MATCHING
+  }
 
   /**
    * Creates a restart that adds no inputs, and does not rerun the consumers of identical outputs.
@@ -46,14 +54,21 @@ public record TaskRestart(
       Map<String, String> environment,
       Map<String, Path> sources,
       boolean dryRun) {
-    this(task, command, environment, sources, List.of(), false, dryRun);
+    this(task, Scope.ONE, command, environment, sources, List.of(), false, dryRun);
   }
 
   /** Uploads the sources and sends the restart with the epoch and timeout of {@code request}. */
   public RunStatus send(FreezeframeClient client, String run, CommandRequest.Builder request)
       throws IOException, InterruptedException {
+    if (scope == Scope.ONE) {
+      request.setTask(task);
+    } else if (command == null && sources.isEmpty() && inputs.isEmpty()) {
+      request.setSelection(task, scope == Scope.LOST_MATCHING);
+    } else {
+      throw new ClientException(
+          ClientException.Kind.REFUSED, "--all and --lost take no --command, --source or --input");
+    }
     request
-        .setTask(task)
         .setCommand(command)
         .setEnv(environment)
         .setInputs(inputs)

@@ -133,7 +133,7 @@ public final class StatusText {
         + event.epoch()
         + ": "
         + event.command().replace('_', ' ')
-        + (event.task() == null ? "" : " " + event.task())
+        + (event.task() == null ? "" : " " + event.formatTasks())
         + (event.user().isEmpty() ? "" : " by " + event.user())
         + (event.reason().isEmpty() ? "" : " (" + event.reason() + ")");
   }

@@ -38,11 +38,12 @@ public final class RecordCosts {
     if (scansAllTasks && isFullScanExpensive(run.getGraph(), maxTaskCount)) {
       return true;
     }
-    if (restart.getSources().getReadersCount() > maxTaskCount) {
+    List<Integer> restartedTasks = RestartManager.listRestartedTasks(restart);
+    if (restart.getSources().getReadersCount() + restartedTasks.size() > maxTaskCount) {
       return true;
     }
     List<Integer> roots = new ArrayList<>(restart.getSources().getReadersList());
-    roots.add(restart.getTask());
+    roots.addAll(restartedTasks);
     return hasMoreDescendants(run.getGraph(), roots, maxTaskCount);
   }
 

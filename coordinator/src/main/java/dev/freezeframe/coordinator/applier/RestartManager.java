@@ -48,6 +48,14 @@ public final class RestartManager {
     if (run.getHeader().getState() == RunHeader.State.CANCELLED) {
       throw run.createStateRefusal("restart a task");
     }
+    if (listRestartedTasks(restart).isEmpty()) {
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
+          "no %stask matches \"%s\""
+              .formatted(
+                  restart.getSelection().getLostOnly() ? "lost " : "",
+                  restart.getSelection().getGlob()));
+    }
     if (restart.hasExpectedLiveAttempt()) {
       run.checkCurrent(
           Identifiers.createAttemptId(
@@ -66,6 +74,19 @@ public final class RestartManager {
     GraphChanges.checkAcyclic(run.getGraph(), restart.getTask(), restart.getAddedInputs());
     return SupersessionPlan.forRestart(
         run, restart, verifyEvidence(run, restart.getCut()), isBeforeVersion3);
+  }
+
+  static List<Integer> listRestartedTasks(RestartCommand restart) {
+    return restart.hasSelection()
+        ? restart.getSelection().getTasksList()
+        : List.of(restart.getTask());
+  }
+
+  /** Returns whether {@code event} has restarted {@code task} itself, and not only an ancestor. */
+  public static boolean isRestartOf(EpochEvent event, int task) {
+    return event.getKind() == EpochEvent.Kind.RESTART
+        && (event.getTask() == task
+            || event.getChanges().getSelection().getTasksList().contains(task));
   }
 
   /** The merge of a regenerated manifest starts from the client's files, without overrides. */
@@ -99,7 +120,11 @@ public final class RestartManager {
 
   static RestartChanges describeChanges(RestartCommand restart) {
     SourceReplacement sources = restart.getSources();
-    return RestartChanges.newBuilder()
+    RestartChanges.Builder changes = RestartChanges.newBuilder();
+    if (restart.hasSelection()) {
+      changes.setSelection(restart.getSelection());
+    }
+    return changes
         .setOverride(restart.getOverride())
         .addAllReplacedSources(
             sources.getSaved().getBundle().getEntriesList().stream()
@@ -127,14 +152,13 @@ public final class RestartManager {
 
   /** Stores the overrides and supersedes the tasks that {@link #planRestart} returned. */
   public void applyRestart(Run run, RestartCommand restart, SupersessionPlan plan) {
-    if (!restart.getOverride().equals(TaskOverride.getDefaultInstance())) {
-      run.setTask(
-          restart.getTask(),
-          run.getTask(restart.getTask()).toBuilder().mergeOverride(restart.getOverride()));
-    }
-    if (run.getTask(restart.getTask()).getLostAttemptCount() > 0) {
-      run.setTask(
-          restart.getTask(), run.getTask(restart.getTask()).toBuilder().clearLostAttemptCount());
+    for (int task : listRestartedTasks(restart)) {
+      if (!restart.getOverride().equals(TaskOverride.getDefaultInstance())) {
+        run.setTask(task, run.getTask(task).toBuilder().mergeOverride(restart.getOverride()));
+      }
+      if (run.getTask(task).getLostAttemptCount() > 0) {
+        run.setTask(task, run.getTask(task).toBuilder().clearLostAttemptCount());
+      }
     }
     if (restart.hasSources()) {
       run.setHeader(replaceSources(run.getHeader(), restart.getSources()));

@@ -124,8 +124,10 @@ public final class SupersessionPlan {
     if (restart.getCut().getSuspendsConsumers()) {
       plan.isSuspendable = findFrozenTasks(run, restart.getCut());
     }
-    plan.causesByRoot.put(restart.getTask(), AttemptState.SupersessionCause.RESTARTED);
-    plan.addTask(restart.getTask(), false);
+    for (int task : RestartManager.listRestartedTasks(restart)) {
+      plan.causesByRoot.put(task, AttemptState.SupersessionCause.RESTARTED);
+      plan.addTask(task, false);
+    }
     restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, true));
     if (RunStates.isFinished(run.getHeader()) && !isBeforeVersion3) {
       plan.addReceiversOfStoppedSenders();

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.comparison;
 
+import dev.freezeframe.coordinator.applier.RestartManager;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptState;
@@ -62,7 +63,7 @@ final class AttemptHistory {
             restarts -> {
               TaskOverride.Builder override = TaskOverride.newBuilder();
               restarts.stream()
-                  .filter(restart -> restart.getTask() == task)
+                  .filter(restart -> RestartManager.isRestartOf(restart, task))
                   .forEach(restart -> override.mergeFrom(restart.getChanges().getOverride()));
               return override.build();
             });

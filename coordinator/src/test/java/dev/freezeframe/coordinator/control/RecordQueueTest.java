@@ -20,6 +20,7 @@ import dev.freezeframe.protocol.PauseCommand;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskSelection;
 import dev.freezeframe.protocol.TaskState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,6 +70,22 @@ class RecordQueueTest {
     assertThat(restart).isCompletedWithValue(2L);
     assertThat(ownPause).isCompletedWithValue(3L);
     assertThat(ownRead).isDone();
+  }
+
+  @Test
+  void restartOfManyTasksWithoutDescendantsIsExpensive() {
+    LogRecord.Builder record = createRestart();
+    record
+        .getEpochCommandBuilder()
+        .getRestartBuilder()
+        .setTask(1)
+        .setSelection(TaskSelection.newBuilder().addAllTasks(List.of(1, 2, 3)));
+    CompletableFuture<Long> restart = commitRecord(record);
+    assertThat(restart).isNotDone();
+
+    finishForks();
+
+    assertThat(restart).isCompletedWithValue(2L);
   }
 
   @Test

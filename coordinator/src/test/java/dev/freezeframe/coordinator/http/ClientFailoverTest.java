@@ -265,6 +265,8 @@ class ClientFailoverTest {
             null,
             null,
             null,
+            null,
+            null,
             null);
     CompletableFuture<ClientException> failure =
         CompletableFuture.supplyAsync(

@@ -61,6 +61,7 @@ public final class RunDocuments {
   }
 
   static HistoryEntry describeEvent(RunView run, EpochEvent event) {
+    int selectedCount = event.getChanges().getSelection().getTasksCount();
     return new HistoryEntry(
         event.getEpoch(),
         Json.formatEnum(event.getKind()),
@@ -68,6 +69,7 @@ public final class RunDocuments {
         Instant.ofEpochMilli(event.getTimeMs()),
         event.getReason(),
         event.hasTask() ? run.graph().getTaskName(event.getTask()) : null,
+        selectedCount > 1 ? selectedCount - 1 : null,
         event.getSupersededTasksCount());
   }
 

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.http.documents;
 
 import dev.freezeframe.api.task.TaskExplanation;
+import dev.freezeframe.coordinator.applier.RestartManager;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptState;
@@ -69,9 +70,18 @@ public final class TaskExplanations {
                 "%s restarted %s in epoch %d"
                     .formatted(
                         event.getUser(),
-                        event.getTask() == task ? "it" : run.graph().getTaskName(event.getTask()),
+                        describeRestartedTasks(run, event, task),
                         event.getEpoch()))
         .orElseGet(() -> "attempt " + previous.getNumber() + " " + describeEnd(previous));
+  }
+
+  private static String describeRestartedTasks(RunView run, EpochEvent event, int explainedTask) {
+    if (RestartManager.isRestartOf(event, explainedTask)) {
+      return "it";
+    }
+    return event.getChanges().getSelection().getTasksCount() > 1
+        ? event.getChanges().getSelection().getTasksCount() + " tasks"
+        : run.graph().getTaskName(event.getTask());
   }
 
   private static boolean supersedesAttempt(EpochEvent event, int task, int number) {

@@ -76,6 +76,8 @@ record ParsedCommand(String run, String user, EpochCommand.KindCase kind, Comman
         request.shownHitCount(),
         kind == EpochCommand.KindCase.RESUME || kind == EpochCommand.KindCase.STEP);
     checkFieldApplies("task", request.task(), restart || kind == EpochCommand.KindCase.STEP);
+    checkFieldApplies("glob", request.glob(), restart);
+    checkFieldApplies("lost", request.lost(), restart);
     checkFieldApplies("command", request.command(), restart);
     checkFieldApplies("env", request.env(), restart);
     checkFieldApplies("sources", request.sources(), restart);

@@ -101,8 +101,12 @@ record RestartRoute(
 
   private EpochEvent previewRestart(RunView run, RestartCommand restart, boolean dryRun)
       throws InterruptedException {
-    // Only the log knows whether the command is a retry of one that preceded the cancellation.
-    return run.header().getState() == RunHeader.State.CANCELLED && !dryRun
+    // Only the log knows whether the command is a retry of one that preceded the cancellation, or
+    // that has already restarted the lost tasks.
+    boolean isRefusedUnlessRepeated =
+        run.header().getState() == RunHeader.State.CANCELLED
+            || (restart.hasSelection() && restart.getSelection().getTasksCount() == 0);
+    return isRefusedUnlessRepeated && !dryRun
         ? EpochEvent.getDefaultInstance()
         : Futures.await(service.previewRestart(run.header().getId(), restart));
   }
@@ -111,9 +115,15 @@ record RestartRoute(
       throws IOException, InterruptedException {
     RestartCommand.Builder restart =
         RestartCommand.newBuilder()
-            .setTask(parsed.getTaskIndex(run))
             .setOverride(parseOverride(parsed.request()))
             .setRerunConsumers(Boolean.TRUE.equals(parsed.request().rerunConsumers()));
+    if (RestartSelections.hasSelection(parsed.request())) {
+      restart.setSelection(RestartSelections.parseSelection(parsed.request()));
+      long fingerprint = computeFingerprint(parsed, restart.build(), Optional.empty(), List.of());
+      RestartSelections.resolveTasks(RunReports.readReport(service, parsed.run()), restart);
+      return parsed.createCommand().setRestart(restart).setFingerprint(fingerprint).build();
+    }
+    restart.setTask(parsed.getTaskIndex(run));
     String uploadId = parsed.request().sources();
     List<String> inputs = Objects.requireNonNullElse(parsed.request().inputs(), List.of());
     inputs.forEach(

@@ -155,7 +155,14 @@ public final class ReuseClient implements AutoCloseable {
     String commandId = UUID.randomUUID().toString();
     TaskRestart restart =
         new TaskRestart(
-            ReuseProject.ROOT_TASK, null, Map.of(), sources, List.of(), rerunsConsumers, false);
+            ReuseProject.ROOT_TASK,
+            TaskRestart.Scope.ONE,
+            null,
+            Map.of(),
+            sources,
+            List.of(),
+            rerunsConsumers,
+            false);
     Driver.waitUntil(
         run + " has acknowledged the restart",
         () ->
