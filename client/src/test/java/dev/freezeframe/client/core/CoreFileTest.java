@@ -8,6 +8,8 @@ import dev.freezeframe.api.inspection.MessageInfo;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.task.Backtrace;
 import dev.freezeframe.client.ClientException;
+import dev.freezeframe.client.text.InspectionText;
+import dev.freezeframe.client.text.StatusText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,6 +32,9 @@ class CoreFileTest {
     assertThat(dump.details().stacks().backtraces())
         .extracting(Backtrace::task)
         .containsExactly("blocker", "sender");
+    assertThat(StatusText.formatStatus(dump.details().status()).getFirst()).contains("frozen");
+    assertThat(InspectionText.formatTask(dump.cut().tasks().getFirst()).getFirst())
+        .contains("sender");
     assertThat(dump.details().logTails()).containsOnlyKeys("blocker", "sender");
     assertThat(dump.cut().channels().getFirst().messages())
         .extracting(MessageInfo::payloadBase64)
