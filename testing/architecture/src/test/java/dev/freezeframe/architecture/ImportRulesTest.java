@@ -171,7 +171,7 @@ class ImportRulesTest {
                         belongToAnyOf(
                             CompletableFuture.class,
                             CompletionStage.class,
-                            // See onlyTheTaskStoreSharesMapsWithOtherThreads.
+                            // See onlyTasksAndAcknowledgementsAreSharedWithOtherThreads.
                             ConcurrentHashMap.class,
                             Executor.class,
                             TimeUnit.class)))
@@ -190,6 +190,8 @@ class ImportRulesTest {
         .resideInAnyPackage(toPatterns(PROTOCOL_LOGIC))
         .and()
         .doNotHaveFullyQualifiedName("dev.freezeframe.coordinator.state.TaskStore")
+        .and()
+        .doNotHaveFullyQualifiedName("dev.freezeframe.coordinator.epoch.Acknowledgements")
         .should()
         .dependOnClassesThat(belongToAnyOf(ConcurrentHashMap.class))
         .check(PRODUCTION_CLASSES);

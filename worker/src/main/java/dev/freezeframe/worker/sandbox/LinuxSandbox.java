@@ -84,6 +84,9 @@ final class LinuxSandbox implements Sandbox {
 
   private volatile Optional<StopRequest> stopRequest = Optional.empty();
 
+  /** That of {@link #requestStop}, until the thaw or until the exit has no stop left to confirm. */
+  private Optional<StopListener> stopListener = Optional.empty();
+
   /** Present from the preparation of a thaw until that thaw, or until the next stop request. */
   private Optional<CompletableFuture<TaskFreezer.Examination>> examination = Optional.empty();
 
@@ -150,6 +153,8 @@ final class LinuxSandbox implements Sandbox {
                 inspector.beginStop();
               }
               beginStop(listener, /* acceptsBlockedCalls= */ true);
+              stopListener = Optional.of(listener);
+              confirmStopAfterExit();
             });
   }
 
@@ -160,6 +165,7 @@ final class LinuxSandbox implements Sandbox {
         .submitAction(
             () -> {
               startRequested = true;
+              stopListener = Optional.empty();
               cancelStop();
               executeIfPermitted();
             });
@@ -646,7 +652,18 @@ final class LinuxSandbox implements Sandbox {
 
   private void beginExit() {
     changePhase(Phase.EXITING);
+    if (stopRequest.filter(StopRequest::isConfirmed).isPresent()) {
+      stopListener = Optional.empty();
+    }
     cancelStop();
+  }
+
+  /** The exit is reported only after the log has been written, for which no freeze may wait. */
+  private void confirmStopAfterExit() {
+    if (phase == Phase.EXITED && !killRequested) {
+      stopListener.ifPresent(StopListener::onStopped);
+      stopListener = Optional.empty();
+    }
   }
 
   private void handleMainExit(ChildProcess main) throws IOException {
@@ -711,6 +728,9 @@ final class LinuxSandbox implements Sandbox {
     supervisor.removeSandbox(this);
     freezer.findInterruption().ifPresent(inspector::recordInterruption);
     disturbance = inspector.findDisturbance();
+    if (!killedByWatchdog) {
+      confirmStopAfterExit();
+    }
     outputFiles
         .log()
         .completeLog(

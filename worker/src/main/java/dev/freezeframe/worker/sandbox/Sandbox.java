@@ -24,8 +24,8 @@ public interface Sandbox {
 
   /**
    * Stops every process. {@code listener} replaces that of any earlier request, and a sandbox that
-   * is already stopped is confirmed again. If the sandbox exits first, only its exit listener is
-   * called.
+   * is already stopped is confirmed again. So is one whose processes have all ended, unless they
+   * were killed: then only its exit listener is called.
    */
   void requestStop(StopListener listener);
 

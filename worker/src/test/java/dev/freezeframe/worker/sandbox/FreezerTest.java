@@ -31,6 +31,29 @@ class FreezerTest {
     fixture = new LauncherFixture(directory, kind);
   }
 
+  /** The worker may still be writing the log or checking the outputs, on a slow disk. */
+  @Test
+  void confirmsStopOfTaskWhoseProcessesHaveEnded() throws Exception {
+    TestTask task = fixture.launchTask("echo done");
+    task.waitForExit();
+
+    task.stopSandbox();
+  }
+
+  @Test
+  void confirmsEveryStopThatRacesTheExit() throws Exception {
+    for (int round = 0; round < 30; round++) {
+      TestTask task = fixture.launchTask("sleep 0.00" + round % 10);
+      boolean hadExited;
+      do {
+        hadExited = task.exit().isDone();
+        task.stopSandbox();
+        task.sandbox().thaw();
+        Thread.sleep(1);
+      } while (!hadExited);
+    }
+  }
+
   @Test
   void stopsDaemonizedChild() throws Exception {
     assertStopsHold("(env -i setsid sh -c '" + HEARTBEAT_LOOP + "' &); sleep 600");
