@@ -62,6 +62,8 @@ public final class InterruptedCalls {
     EITHER
   }
 
+  private record SignalFrame(int threadId, long stackPointer) {}
+
   /** Knows the filter's other rules. */
   public interface CallClassifier {
     Cause findCause(int number, long[] arguments) throws IOException;
@@ -78,8 +80,11 @@ public final class InterruptedCalls {
    */
   private final Set<Long> interruptingRestorers = new HashSet<>();
 
-  /** By thread, the listener's count of interrupted calls at its last {@code rt_sigreturn}. */
-  private final Map<Integer, Long> interruptionCounts = new HashMap<>();
+  /**
+   * The listener's count of interrupted calls at the last {@code rt_sigreturn} from each frame. A
+   * nested handler returns before the one that has failed a call, but from another address.
+   */
+  private final Map<SignalFrame, Long> interruptionCounts = new HashMap<>();
 
   private long restartCount;
   private boolean hasForeignArchitecture;
@@ -140,8 +145,9 @@ public final class InterruptedCalls {
   private void inspectSignalFrame() throws IOException {
     int threadId = listener.getThreadId();
     long interruptionCount = listener.getInterruptedCallCount();
-    Long earlierCount = interruptionCounts.put(threadId, interruptionCount);
     long stackPointer = readStackPointer();
+    Long earlierCount =
+        interruptionCounts.put(new SignalFrame(threadId, stackPointer), interruptionCount);
     Cause cause =
         SystemCall.isX86() ? restartX86Call(stackPointer) : classifyAarch64Call(stackPointer);
     mayHaveFailedCall |=
@@ -196,8 +202,11 @@ public final class InterruptedCalls {
         && ((opcodes >>> 24 == 0xb8 && opcodes >>> 16 != 0xb841) || opcodes >>> 8 == 0xc0c748)) {
       return OptionalInt.of(constant);
     }
-    // 31 c0 is "xor eax, eax".
-    return constant >>> 16 == 0xc031 ? OptionalInt.of(0) : OptionalInt.empty();
+    // 31 c0 is "xor eax, eax", unless the R or B bit of a REX prefix selects r8.
+    int prefix = code.get(5);
+    return constant >>> 16 == 0xc031 && (prefix >> 4 != 4 || (prefix & 0b101) == 0)
+        ? OptionalInt.of(0)
+        : OptionalInt.empty();
   }
 
   /** The result has replaced the call's first argument, so it cannot be restarted. */

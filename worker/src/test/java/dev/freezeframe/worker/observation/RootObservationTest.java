@@ -220,12 +220,21 @@ class RootObservationTest {
     assertThat(execution.recorder().mayHaveFailedCall()).isFalse();
   }
 
-  @Test
-  void detectsAFailedCallWhoseNumberIsUnknown(@TempDir Path programDirectory) throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "start_timer(); syscall(SYS_faccessat, AT_FDCWD, \".\", F_OK)",
+        "start_nesting_timer(); syscall(SYS_faccessat, AT_FDCWD, \".\", F_OK)",
+        "start_timer(); call_inline_access()"
+      })
+  void detectsAFailedCallWhoseNumberIsUnknown(
+      String source, String call, @TempDir Path programDirectory) throws Exception {
     ObservedBuild.Execution execution =
         launchInterruptedProgram(
             programDirectory,
-            "-DSIGNAL_COUNT=1000000 '-DCALL=syscall(SYS_faccessat, AT_FDCWD, \".\", F_OK)'");
+            "-DSIGNAL=SIGUSR1 -DSIGNAL_COUNT=1000000 '-DSOURCE=%s' '-DCALL=%s'"
+                .formatted(source, call));
 
     assertThat(execution.task().waitForOutput()).isEqualTo("EINTR\n");
     assertThat(execution.recorder().mayHaveFailedCall()).isTrue();

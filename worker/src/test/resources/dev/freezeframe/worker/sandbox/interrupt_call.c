@@ -124,6 +124,32 @@ void start_two_timers(void) {
   start_timer();
 }
 
+static void raise_second_signal(int signal_number) {
+  (void)signal_number;
+  raise(SIGUSR2);
+}
+
+/* Another handler runs and returns within each handler for SIGNAL. */
+void start_nesting_timer(void) {
+  sigaction(SIGUSR2, &(struct sigaction){.sa_handler = handle_signal}, NULL);
+  sigaction(SIGNAL, &(struct sigaction){.sa_handler = raise_second_signal}, NULL);
+  start_timer();
+}
+
+/* Like an inlined call whose fifth argument is 0, this clears r8d last on x86-64. */
+long call_inline_access(void) {
+#ifdef __x86_64__
+  long result = SYS_access;
+  __asm__ volatile("xor %%r8d, %%r8d; syscall"
+                   : "+a"(result)
+                   : "D"("."), "S"(F_OK)
+                   : "r8", "rcx", "r11", "memory");
+  return errno = -result;
+#else
+  return access(".", F_OK);
+#endif
+}
+
 int main(void) {
   setsid();
   sigaction(SIGNAL, &(struct sigaction){.sa_handler = handle_signal}, NULL);
