@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import picocli.CommandLine;
-import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
@@ -92,11 +91,11 @@ public final class CommandDispatcher {
     commandLine.getSubcommands().values().forEach(CommandDispatcher::allowLeadingDashInTaskIds);
   }
 
-  /** Applies to commands that require a task ID after the run, so that it needs no {@code --}. */
+  /** Applies to commands that take a task ID after the run, so that it needs no {@code --}. */
   private static void allowLeadingDashInTaskIds(CommandLine command) {
     if (command.getCommand() instanceof RunScopedCommand
         && command.getCommandSpec().positionalParameters().stream()
-                .filter(ArgSpec::required)
+                .filter(parameter -> parameter.required() || parameter.paramLabel().equals("TASK"))
                 .count()
             > 1) {
       command.setUnmatchedOptionsArePositionalParams(true);

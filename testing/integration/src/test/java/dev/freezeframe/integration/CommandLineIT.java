@@ -29,6 +29,7 @@ class CommandLineIT {
 
     assertThat(run.runJson("inspect", receiver).path("task").asText()).isEqualTo(receiver);
     assertThat(run.runJson("messages", "-x", receiver).path("complete").asBoolean()).isTrue();
+    assertThat(run.runJson("logs", "-x").path("task").asText()).isEqualTo("-x");
     assertThat(run.runJson("restart", "-x", "--dry-run").at("/restart/state").asText())
         .isEqualTo("dry_run");
     assertThat(run.runCommand("restart", "-x", "--dryrun").expectExitCode(2).stderr())
