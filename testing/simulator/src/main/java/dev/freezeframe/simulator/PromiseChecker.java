@@ -18,7 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -80,7 +80,13 @@ final class PromiseChecker {
     checkProcesses(run);
     getAttempts(run).values().forEach(this::checkConsumedAttempts);
     if (after.getHeader().getState() == RunHeader.State.FROZEN) {
-      checkAcknowledgements(after.getHeader(), after.getTasksList(), Set.of());
+      checkAcknowledgements(
+          after.getHeader(),
+          after.getTasksList(),
+          task ->
+              isDead(
+                  simulation.state.getCurrentAttempt(run, task),
+                  after.getTasks(task).getCurrent().getWorker()));
       simulation.messageChecker.checkCut(after);
     }
   }
@@ -172,18 +178,16 @@ final class PromiseChecker {
   }
 
   /**
-   * Checks that every assigned attempt outside {@code missingTasks} has recorded the epoch's cut or
-   * is really dead.
+   * Checks that every assigned attempt has recorded the epoch's cut, unless it {@code isExempt}.
    */
-  void checkAcknowledgements(RunHeader header, List<TaskState> tasks, Set<Integer> missingTasks) {
+  void checkAcknowledgements(RunHeader header, List<TaskState> tasks, IntPredicate isExempt) {
     for (int task = 0; task < tasks.size(); task++) {
-      if (tasks.get(task).getPhase() == TaskState.Phase.ASSIGNED && !missingTasks.contains(task)) {
+      if (tasks.get(task).getPhase() == TaskState.Phase.ASSIGNED && !isExempt.test(task)) {
         AttemptId attempt =
             Identifiers.createAttemptId(
                 header.getId(), task, tasks.get(task).getCurrent().getNumber());
         Property.P1_TRUTHFUL_FREEZE.check(
-            getHistory(attempt).recordedCuts.containsKey(new Epoch(header.getEpoch()))
-                || isDead(attempt, tasks.get(task).getCurrent().getWorker()),
+            getHistory(attempt).recordedCuts.containsKey(new Epoch(header.getEpoch())),
             () ->
                 Identifiers.toBundleId(attempt)
                     + " counts as frozen without a cut of epoch "

@@ -183,7 +183,10 @@ final class SimulatedClient {
           report.missingTasks().stream()
               .map(missing -> missing.attempt().getTask())
               .collect(Collectors.toSet());
-      simulation.checker.checkAcknowledgements(header, report.run().tasks(), missingTasks);
+      simulation.checker.checkAcknowledgements(
+          header,
+          report.run().tasks(),
+          task -> missingTasks.contains(task) || report.lostTasks().contains(task));
       checkLostTasksAndCopies(report, missingTasks);
     }
   }
