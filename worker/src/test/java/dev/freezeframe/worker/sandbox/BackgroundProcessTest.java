@@ -193,6 +193,7 @@ class BackgroundProcessTest {
               "( (sleep 600; echo) | (read line; echo >output))",
               "sleep 600 2>&- | (read line; echo >output)",
               "(" + DAEMON + server + " & sleep 600; echo >output)",
+              "sleep 600 2>&- | " + server,
               timedServer,
               "setsid " + timedServer,
               "env --chdir=/ " + timedServer,
@@ -216,11 +217,15 @@ class BackgroundProcessTest {
   void killsAServerThatOnlyAClientCanWake() throws Exception {
     try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
       String server = createServerCommand("tcp.accept()");
+      String pipedServer = server.replace(" >/dev/null 2>&1", "");
       List<TestTask> tasks = new ArrayList<>(List.of(launchInOverlay(fixture, server + " &")));
       for (String job :
           List.of(
               server,
               "(%s; true) >&- 2>&-".formatted(server),
+              "(%s | tee server.log) >/dev/null 2>&1".formatted(pipedServer),
+              "%s 2>&- | cat >/dev/null 2>&1".formatted(pipedServer),
+              "(%s | sed s/a/b/) >/dev/null 2>&1".formatted(pipedServer),
               createServerCommand("threading.Thread(target=tcp.accept).start()"),
               createServerCommand("pair = socket.socketpair(); select.select([tcp], [], [])"),
               createServerCommand(
