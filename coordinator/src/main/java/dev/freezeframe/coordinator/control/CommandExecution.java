@@ -67,9 +67,7 @@ final class CommandExecution {
     step.setAcknowledgedEpoch(
         leader.freezes.isStopped(run, step.getTask()) ? run.getEpoch().value() : 0);
     step.setWorkerUnreachable(
-        state.getPhase() == TaskState.Phase.ASSIGNED
-            && leader.leases.isSilent(worker)
-            && !leader.leases.mayBeReconnecting(worker));
+        state.getPhase() == TaskState.Phase.ASSIGNED && leader.leases.hasStoppedAnswering(worker));
   }
 
   private CompletableFuture<Run> waitForEffect(Epoch epoch) {

@@ -51,6 +51,11 @@ public final class Leases implements SessionListener, StateListener {
   /** When each worker that has a session last asked, oldest first. */
   private final SequencedMap<WorkerId, Long> requestNanos = new LinkedHashMap<>();
 
+  /**
+   * The workers that have lost a session with this leader while others could still be finding it.
+   */
+  private final Set<WorkerId> earlyDisconnections = new LinkedHashSet<>();
+
   private Map<WorkerSession, LeaseRequest> unconfirmedRequests = new LinkedHashMap<>();
 
   /**
@@ -119,6 +124,9 @@ public final class Leases implements SessionListener, StateListener {
   @Override
   public void onSessionEnded(WorkerSession session) {
     requestNanos.remove(session.getWorker());
+    if (mayBeReconnecting(session.getWorker())) {
+      earlyDisconnections.add(session.getWorker());
+    }
   }
 
   /** Returns whether the worker has a session and has asked for a renewal recently. */
@@ -136,6 +144,11 @@ public final class Leases implements SessionListener, StateListener {
   /** Returns whether the worker is silent, but has not had time to find this leader. */
   public boolean mayBeReconnecting(WorkerId worker) {
     return isSilent(worker) && thread.getNanoTime() - startNanos < silenceTimeoutNanos;
+  }
+
+  /** Returns whether the worker is silent for another reason than that this leader is new. */
+  public boolean hasStoppedAnswering(WorkerId worker) {
+    return isSilent(worker) && (!mayBeReconnecting(worker) || earlyDisconnections.contains(worker));
   }
 
   /** Returns whether any worker that has not been fenced is silent. */
