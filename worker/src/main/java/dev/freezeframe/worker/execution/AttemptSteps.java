@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The blocking steps of one attempt. {@link AttemptExecution} runs them one at a time. */
@@ -59,6 +60,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final DiskUser diskUser;
   private final AllocationObserver allocations;
   private final FailedSandboxes failedSandboxes;
+  private final BooleanSupplier isWorkerLeaving;
   private Optional<Sandbox> launchedSandbox = Optional.empty();
   private final Workspace workspace;
   private final OomKillCounter oomKills = new OomKillCounter(Path.of("/proc/vmstat"));
@@ -77,6 +79,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       ExposedDirectory pythonDirectory,
       InputSpace.Share inputSpace,
       FailedSandboxes failedSandboxes,
+      BooleanSupplier isWorkerLeaving,
       TaskExecution.Listener listener) {
     this.attempt = attempt;
     this.storage = storage;
@@ -89,6 +92,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.log = storage.getLogs().createLog(attempt);
     this.listener = listener;
     this.failedSandboxes = failedSandboxes;
+    this.isWorkerLeaving = isWorkerLeaving;
     this.diskContention = storage.getDiskMonitor().getContention();
     this.diskUser = new DiskUser(attempt, this::listWrittenPaths, endpoint::isAwaitingMessage);
     this.allocations =
@@ -275,6 +279,13 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         saveFiles(termination, CAUSES_WITH_OUTPUTS.contains(termination.getCause()));
     if (termination.getCause() != Termination.Cause.LOST) {
       result = result.toBuilder().setTermination(applyFullDisk(result.getTermination())).build();
+    }
+    // Read after the save, because a task can react to SIGTERM sooner than the worker.
+    if (isWorkerLeaving.getAsBoolean()) {
+      result =
+          saveFiles(
+              Terminations.createFailure(Termination.Cause.LOST, "its worker got SIGTERM"),
+              /* withOutputs= */ false);
     }
     resultDescribesLog = result.getTermination().getCause() != Termination.Cause.LOST;
     if (Terminations.isSuccess(result.getTermination())) {

@@ -27,6 +27,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
   private final InputSpace inputSpace;
   private final FailedSandboxes failedSandboxes;
   private final Map<AttemptId, Entry> executions = new ConcurrentHashMap<>();
+  private volatile boolean isLeaving;
 
   private ExecutionService(
       WorkerStorage storage,
@@ -75,6 +76,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
             pythonDirectory,
             inputSpace.createShare(executionListener::isHeld),
             failedSandboxes,
+            () -> isLeaving,
             executionListener);
     AttemptExecution execution =
         new AttemptExecution(
@@ -86,6 +88,14 @@ public final class ExecutionService implements AttemptPorts.Factory {
             });
     executions.put(attempt, new Entry(steps, execution));
     return new AttemptPorts(execution, endpoint.getTaskEndpoint());
+  }
+
+  /**
+   * Makes every further result that of a lost attempt. The SIGTERM that ends the worker may have
+   * reached the tasks too, as in a shutdown, and then their exit codes and outputs mean nothing.
+   */
+  public void beginDeparture() {
+    isLeaving = true;
   }
 
   /**

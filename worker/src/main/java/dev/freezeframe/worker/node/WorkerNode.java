@@ -141,6 +141,8 @@ public final class WorkerNode implements AutoCloseable {
    */
   @Override
   public void close() {
+    execution.beginDeparture();
+    LOGGER.info("handing over the last copies before the exit");
     if (!awaitResult(links.beginDeparture(), HANDOVER_TIMEOUT)) {
       LOGGER.warn("exiting, although the handover has not ended within {}", HANDOVER_TIMEOUT);
     }
