@@ -80,3 +80,9 @@ The edit costs about 0.1 s more. It reads the log three times and rewrites it tw
 - The property test damages an undeclared output in a step of its own, and expects what `ninja` leaves, and a clean build's files once it is deleted.
 - The fault tests read the undeclared outputs from the build directory and from `withheld/`. Together they must still be exactly those of the final attempts,
   and one is withheld if and only if its attempt derives from a replaced source.
+
+## A case whose setup is now impossible
+
+`restart-source-persists-in-external-project` expects the undeclared output of an overridden nested build in the build directory, where it is now withheld.
+A copy of the case that looks for it under `withheld/` passes. `NinjaNestedBuildsIT#localBuildUndoesAReplacedSource` and `#nextBuildUndoesAReplacedSourceWhoseModeHasChanged`
+require what the case did: the next build has the original source's result.

@@ -27,3 +27,17 @@ Model testers and fixers noted these while reading the code, or saw them once. N
   The holds were narrowed afterwards, but which one had fired is unknown.
 - Memory has no complete budget for inbound channels on a worker.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.
+
+## From the reviews of the fast freeze, open runs and the debugger's commands
+
+These come from reading, or from one observation, and have no test yet.
+
+- `diff` of a Ninja edge compares only declared inputs unless one side is a current success, yet prints "No difference: inputs".
+- Without `--epoch`, a concurrent restart can make `restart --lost` restart a task again.
+- A bystander on the channel cycle of a task that kills its workers can reach ten crashes too, and be blamed.
+- Steady appends with sources can make `restart --source` fail with a conflict. Appends ignore the retention quota.
+- A worker that leaves on SIGTERM does not wait until its part of a cut has a copy. `cut_replicated` can lag a holder's death by about 5 s.
+- With the signal fallback alone, a tight loop of SIGSTOP and SIGCONT saw one wrong wait status in 82 stops. Whether that attempt runs again is unknown.
+- The fault checker does not excuse a blocked write that completes inside a freeze.
+- After a build on a machine without `ninja`, installing it and running it before `freezeframe ninja` patches a source twice.
+- A Ninja build compares workers' programs, headers and libraries, but not their configuration and data files. Nothing was tried.
