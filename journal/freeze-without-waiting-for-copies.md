@@ -92,3 +92,17 @@ Old and new alternated, and each series begins with cold workers. The noise of t
 | --- | --- | --- |
 | 95 to 135 | 12,818, 16,772, 20,042 | 15,667, 16,584, 24,692 |
 | 54 to 66 | 19,964, 30,648, 35,627 | 19,172, 32,622, 26,496 |
+
+### With everything merged
+
+The same 3,000 tasks at 6d322090, alternating with 817b4cac on one otherwise idle 32-core machine. The host was contended in the first runs.
+
+| | 817b4cac, 15 pauses | 6d322090, 100 pauses |
+| --- | --- | --- |
+| p50, ms | 574, 527, 194 | 87, 76, 67 |
+| p99, ms | 1,637, 4,329, 536 | **1,732**, 205, 165 |
+| Slowest, ms | The same | 3,708, 388, 194 |
+| Freeze, inspect, restart and all running again, slowest of 3, ms | 508, 4,945, 8,366 | 194, 257, 204 |
+| Violations; those printed were reruns for "may read a clock" | 2, 10, 14 | 5, 0, 1 |
+
+The required p99 of 80 ms is missed. [The stop's CPU time](ptrace-stop.md#where-the-3000-task-freeze-spends-its-time) sets the median.

@@ -41,3 +41,10 @@ These come from reading, or from one observation, and have no test yet.
 - The fault checker does not excuse a blocked write that completes inside a freeze.
 - After a build on a machine without `ninja`, installing it and running it before `freezeframe ninja` patches a source twice.
 - A Ninja build compares workers' programs, headers and libraries, but not their configuration and data files. Nothing was tried.
+
+## A late thaw on a worker that has just started
+
+`RandomFaultsIT` failed once at 6d322090, at a load of about 90, with two PROGRESS violations and no wrong result. It had passed in the two preceding full runs.
+On a worker that had restarted seven seconds earlier, two attempts stayed stopped for 1.5 and 2 s after their resumes, and then ran again as disturbed. The checker tolerates 1 s.
+Other tasks of that worker were thawed promptly meanwhile, and both attempts had had an earlier thaw that was 0.7 to 0.9 s late. That points to the inspection that
+a thaw waits for, on a cold JVM, but no log confirms it. Neither the test nor the system was changed. Virtual time removes those inspections.
