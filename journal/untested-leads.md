@@ -38,6 +38,8 @@ These come from reading, or from one observation, and have no test yet.
 - Steady appends with sources can make `restart --source` fail with a conflict. Appends ignore the retention quota.
 - A worker that leaves on SIGTERM does not wait until its part of a cut has a copy. `cut_replicated` can lag a holder's death by about 5 s.
 - With the signal fallback alone, a tight loop of SIGSTOP and SIGCONT saw one wrong wait status in 82 stops. Whether that attempt runs again is unknown.
+- With the unfinished virtual time, about one confirmed stop in 2,000 missed a process whose secondary thread called `execve` while its main thread was in a trapped `stat`.
+  Observed tasks have trapped calls too, and nobody has tried that with them.
 - The fault checker does not excuse a blocked write that completes inside a freeze.
 - After a build on a machine without `ninja`, installing it and running it before `freezeframe ninja` patches a source twice.
 - A Ninja build compares workers' programs, headers and libraries, but not their configuration and data files. Nothing was tried.
