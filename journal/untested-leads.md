@@ -50,3 +50,9 @@ These come from reading, or from one observation, and have no test yet.
 On a worker that had restarted seven seconds earlier, two attempts stayed stopped for 1.5 and 2 s after their resumes, and then ran again as disturbed. The checker tolerates 1 s.
 Other tasks of that worker were thawed promptly meanwhile, and both attempts had had an earlier thaw that was 0.7 to 0.9 s late. That points to the inspection that
 a thaw waits for, on a cold JVM, but no log confirms it. Neither the test nor the system was changed. Virtual time removes those inspections.
+
+## A sleep that was not extended
+
+In that same run, `DisturbedAttemptIT#slowlyPollingTaskWithAChannelFinishesUnderRepeatedPauses` failed: the fourth attempt's `sleep 15` lost time to its three stops, so a fifth attempt ran.
+It had passed in the two preceding full runs. By reading, one sleep that a stop sees but cannot extend, such as a polling loop's that expires at that moment, turns the extension off
+for the rest of the attempt. That was not reproduced, and nothing was changed. Virtual time replaces the extension of sleeps.
