@@ -41,12 +41,25 @@ final class TimeoutCycleTest {
 
     var faults = new FaultInjector(simulation);
     faults.start();
-    simulation.runFor(Duration.ofSeconds(15));
+    for (int partitionCount = 0; partitionCount < 3; partitionCount++) {
+      simulation.runFor(Duration.ofMillis(events.drawInt(0, 4000)));
+      partitionWorkers(simulation, Duration.ofMillis(events.drawInt(0, 4000)));
+    }
     faults.stopInjection();
     simulation.runFor(Duration.ofMillis(Simulation.MAX_FAULT_MS + 3000));
 
     new ProgressCheck(simulation).requireCompletion();
     assertThat(scenario.getHeader().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
+  }
+
+  /** The injector's partitions mostly cut off the leader too, which hides those between workers. */
+  private static void partitionWorkers(Simulation simulation, Duration duration) {
+    SimulatedWorker isolated = simulation.events.drawElement(simulation.getWorkers());
+    simulation.getWorkers().stream()
+        .filter(worker -> !worker.equals(isolated))
+        .forEach(worker -> simulation.network.blockFrames(isolated.getId(), worker.getId()));
+    simulation.runFor(duration);
+    simulation.network.removeFaults();
   }
 
   private static List<Instruction> createProgram(EventQueue events, int receiver) {
