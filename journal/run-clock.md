@@ -33,7 +33,18 @@ All figures are simulated, with leases of a fifth of the default.
 
 ## Results
 
-SEEDS
+All of these are simulated. Nothing was measured on real processes.
+
+| Check | Result |
+| --- | --- |
+| Random scenarios, before a rerun's lag was passed to its successors | 11,000 seeds pass, with 57,938 expired timeouts |
+| The same afterwards, with contention, storage faults, growth or reuse | 4,300 seeds pass |
+| `TimeoutCycleTest`: cycles that advance only by timeouts, under random faults | 3,000 seeds pass |
+| That test with workers that do not probe their senders | 79 of 400 seeds report a false timeout |
+| The same defect under the injector's faults alone | Found in 0 of 1,400 seeds, so the test adds partitions between workers |
+| Holding an attempt that follows a disturbed one | Two scripted cycles never end |
+| 100 successive timeouts of 0, 10 and 100 ms in a healthy run | Expire within the simulated drift and call overhead, and no call is held |
+
 
 | Old test | Now |
 | --- | --- |
