@@ -75,8 +75,8 @@ final class RunSchedule {
   /** Polling attempts that have given back their CPU slots. */
   private final BitSet yieldingTasks = new BitSet();
 
-  /** See {@link SchedulingView#awaitsHeldSender}. */
-  private final BitSet heldReceivers = new BitSet();
+  /** The {@link #enqueuedTasks} that have had an attempt before. */
+  private final BitSet enqueuedReruns = new BitSet();
 
   /** Ready tasks that are to fail instead of being placed. */
   private final Map<Integer, TaskAbandoned> abandonments = new LinkedHashMap<>();
@@ -207,6 +207,7 @@ final class RunSchedule {
 
   private void enqueueTask(int task) {
     enqueuedTasks.set(task);
+    enqueuedReruns.set(task, run.getTask(task).getEarlierCount() > 0);
     Optional<TaskAbandoned> abandonment = RetryPlacement.findAbandonment(run, task);
     if (abandonment.isPresent()) {
       abandonments.put(task, abandonment.get());
@@ -236,6 +237,7 @@ final class RunSchedule {
       return;
     }
     enqueuedTasks.clear(task);
+    enqueuedReruns.clear(task);
     abandonments.remove(task);
     ReadyQueue queue = queues.get(getRequirements(task));
     if (queue != null && queue.removeTask(task) && queue.isEmpty()) {
@@ -284,7 +286,6 @@ final class RunSchedule {
       shortTasks.setAssigned(task, false);
       retries.onReleased(run, task);
       yieldingTasks.clear(task);
-      heldReceivers.clear(task);
       activities.set(task, ActivityReport.Activity.FETCHING_INPUTS);
     }
   }
@@ -323,7 +324,6 @@ final class RunSchedule {
 
   void setActivity(int task, ActivityReport report) {
     activities.set(task, report.getActivity());
-    heldReceivers.set(task, report.getAwaitsHeldSender());
     yieldingTasks.clear(task);
     synchronizeTask(task);
   }
@@ -489,6 +489,21 @@ final class RunSchedule {
     };
   }
 
+  /**
+   * Returns whether one of {@code tasks} waits to run again, or matches no worker. Such a wait ends
+   * even if every receiver keeps waiting, unless a cycle lacks memory, which a timeout may free.
+   */
+  boolean hasDelayedTask(BitSet tasks) {
+    if (unreapedTasks.intersects(tasks)
+        || (enqueuedReruns.intersects(tasks)
+            && queues.values().stream().noneMatch(queue -> queue.isDeadlocked))) {
+      return true;
+    }
+    return queues.values().stream()
+        .filter(queue -> !workers.hasMatchingWorker(queue.requirements))
+        .anyMatch(queue -> queue.getTasks().anyMatch(tasks::get));
+  }
+
   SchedulingView createView(Map<WorkerId, List<WorkerId>> unreachablePeers) {
     Map<Requirements, SchedulingView.BlockingReason> blockingReasons = new HashMap<>();
     queues.forEach(
@@ -502,7 +517,6 @@ final class RunSchedule {
         activities.takeSnapshot(),
         Collections.unmodifiableMap(blockingReasons),
         deferral.getDeferredTasks(),
-        ((BitSet) heldReceivers.clone())::get,
         unreachablePeers,
         workers.listWorkersLowOnDiskSpace());
   }

@@ -380,6 +380,12 @@ public final class Scheduler implements StateListener, SessionListener {
         : SchedulingView.EMPTY;
   }
 
+  /** See {@link RunSchedule#hasDelayedTask}. */
+  public boolean hasDelayedTask(Run run, BitSet tasks) {
+    RunSchedule schedule = schedules.get(run);
+    return schedule != null && schedule.hasDelayedTask(tasks);
+  }
+
   /** See {@link #MAX_FRAME_BACKLOG}. */
   public void setFrameBacklog(int frameCount) {
     boolean hadFrameBacklog = hasFrameBacklog;

@@ -5,7 +5,6 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
@@ -17,7 +16,6 @@ final class CycleRestartTest {
   private final Scenario scenario = new Scenario();
 
   @Test
-  @KnownIssue("restart-on-cycle-behind-pool-expires-receive")
   void receiverOnACycleOutlastsTheWaitOfARestartedSenderForItsPool() {
     scenario.poolDepths.put("pool", 1);
     scenario

@@ -6,7 +6,6 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskState;
@@ -435,7 +434,6 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  @KnownIssue("poller-gives-up-and-later-receives")
   void pollerThatGivesUpInAPartitionRunsAgainAlthoughItLaterDrains() {
     scenario.addTask(CONNECT, computeFor(2), sendTo(1), computeFor(10)).addReceivers(1);
     scenario.addTask(
@@ -495,7 +493,6 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  @KnownIssue("stalled-input-holder-expires-receive-timeout")
   void shortReceiveOutlastsAFetchThatWaitsForASilentWorker() {
     assertReceiverOutlastsAStalledFetch(1);
   }
@@ -554,7 +551,6 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  @KnownIssue("stalled-input-holder-expires-receive-timeout")
   void shortReceiveOutlastsASaveOnAWorkerThatReachesOnlyTheLeader() {
     assertReceiverOutlastsAPartitionedSave(3300, Duration.ofSeconds(3));
   }
@@ -597,7 +593,7 @@ final class UpstreamRerunTest {
     scenario.executeCommand(Commands.createRestart(0));
     scenario.simulation.runFor(Duration.ofSeconds(6));
 
-    assertThat(scenario.getAttempt(0).endpoint.getFrozenSenderNanos()).isZero();
+    assertThat(scenario.getAttempt(0).heldCallCount).isZero();
   }
 
   @Test
@@ -611,7 +607,7 @@ final class UpstreamRerunTest {
     scenario.simulation.getWorker("worker-3").getProcess().stall(Scenario.BEYOND_FENCE_TIMEOUT);
     scenario.simulation.runFor(Scenario.BEYOND_FENCE_TIMEOUT);
 
-    assertThat(scenario.getAttempt(2).endpoint.getFrozenSenderNanos()).isZero();
+    assertThat(scenario.getAttempt(2).heldCallCount).isZero();
   }
 
   @Test
@@ -624,7 +620,7 @@ final class UpstreamRerunTest {
     scenario.simulation.network.holdFrames(scenario.getWorkerOf(0).getId(), "worker-3");
     scenario.simulation.runFor(Duration.ofSeconds(6));
 
-    assertThat(scenario.getAttempt(1).endpoint.getFrozenSenderNanos()).isZero();
+    assertThat(scenario.getAttempt(1).heldCallCount).isZero();
   }
 
   private void restartFirstTaskAfter(int seconds) {

@@ -65,9 +65,7 @@ public interface AttemptEndpoint {
   /** Sets an action that precedes the reply to each receive that times out. It must not block. */
   void setReceiveTimeoutListener(Runnable listener);
 
-  /**
-   * Reports whether a debugger keeps the task stopped, which holds the timeouts of its receivers.
-   */
+  /** Reports whether a debugger keeps the task stopped, which stops the run's clock. */
   void setStoppedByDebugger(boolean stopped);
 
   /** Returns the files that the channel logs may occupy. */
