@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -490,18 +491,32 @@ final class RunSchedule {
   }
 
   /**
-   * Returns whether one of {@code tasks} waits to run again, or matches no worker. Such a wait ends
-   * even if every receiver keeps waiting, unless a cycle lacks memory, which a timeout may free.
+   * Returns whether one of {@code tasks} waits to run again, or matches no worker. A wait for
+   * resources does not count if it may end only with a timeout.
+   *
+   * @param receiversHoldMemory whether a waiting receiver of any run has reserved memory
    */
-  boolean hasDelayedTask(BitSet tasks) {
-    if (unreapedTasks.intersects(tasks)
-        || (enqueuedReruns.intersects(tasks)
-            && queues.values().stream().noneMatch(queue -> queue.isDeadlocked))) {
-      return true;
-    }
-    return queues.values().stream()
-        .filter(queue -> !workers.hasMatchingWorker(queue.requirements))
-        .anyMatch(queue -> queue.getTasks().anyMatch(tasks::get));
+  boolean hasDelayedTask(BitSet tasks, BooleanSupplier receiversHoldMemory) {
+    return unreapedTasks.intersects(tasks)
+        || (enqueuedReruns.intersects(tasks) && !mayNeedTimeout(receiversHoldMemory))
+        || queues.values().stream()
+            .filter(queue -> !workers.hasMatchingWorker(queue.requirements))
+            .anyMatch(queue -> queue.getTasks().anyMatch(tasks::get));
+  }
+
+  /** Returns whether all attempts wait for messages, and receivers hold what ready tasks need. */
+  private boolean mayNeedTimeout(BooleanSupplier receiversHoldMemory) {
+    return reservations.keySet().stream().allMatch(this::isWaitingReceiver)
+        && (queues.keySet().stream().anyMatch(needed -> isPoolFull(needed) || hasPoolHolder(needed))
+            || (queues.keySet().stream().anyMatch(needed -> needed.getMemoryBytes() > 0)
+                && receiversHoldMemory.getAsBoolean()));
+  }
+
+  /** A cycle may need more slots than a pool that is not full has left. */
+  private boolean hasPoolHolder(Requirements needed) {
+    return needed.hasPool()
+        && reservations.keySet().stream()
+            .anyMatch(task -> getRequirements(task).getPool().equals(needed.getPool()));
   }
 
   SchedulingView createView(Map<WorkerId, List<WorkerId>> unreachablePeers) {

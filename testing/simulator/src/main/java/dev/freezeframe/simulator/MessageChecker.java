@@ -50,7 +50,7 @@ final class MessageChecker {
     if (reply == Reply.Status.TIMEOUT && request instanceof Request.Receive receive) {
       attempt.timeouts.checkTimeout(receive);
     } else {
-      attempt.timeouts.onOtherReply();
+      attempt.timeouts.onOtherReply(reply);
     }
     simulation.checker.checkConsumedAttempts(attempt);
   }

@@ -2,6 +2,7 @@ package dev.freezeframe.simulator;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.worker.channel.endpoint.Reply;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,6 +25,8 @@ final class TimeoutChecker {
   private final Map<AttemptId, Exposure> exposuresBySender = new HashMap<>();
   private long callStartNanos;
   private boolean isStepping;
+  private int expiredCount;
+  private int expiredCountAtLastMessage;
 
   /** When the last call timed out, if the gate has stayed open since. */
   private OptionalLong lastTimeoutNanos = OptionalLong.empty();
@@ -31,6 +34,14 @@ final class TimeoutChecker {
   TimeoutChecker(Simulation simulation, SimulatedAttempt receiver) {
     this.simulation = simulation;
     this.receiver = receiver;
+  }
+
+  int getExpiredCount() {
+    return expiredCount;
+  }
+
+  int getExpiredCountAtLastMessage() {
+    return expiredCountAtLastMessage;
   }
 
   void onGateOpened(boolean stepping) {
@@ -46,7 +57,10 @@ final class TimeoutChecker {
     callStartNanos = simulation.events.getNanoTime();
   }
 
-  void onOtherReply() {
+  void onOtherReply(Reply reply) {
+    if (reply instanceof Reply.Messages) {
+      expiredCountAtLastMessage = expiredCount;
+    }
     lastTimeoutNanos = OptionalLong.empty();
   }
 
@@ -54,6 +68,7 @@ final class TimeoutChecker {
     if (isStepping || !simulation.state.isCurrent(receiver.id)) {
       return;
     }
+    expiredCount++;
     simulation.countEvent("timeouts expired");
     String run = receiver.id.getRun();
     for (int task : simulation.state.getGraph(run).getSenders(receiver.id.getTask())) {

@@ -225,7 +225,7 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  void pollerThatGivesUpInAPartitionRunsAgainOnce() {
+  void pollerOutlastsAPartition() {
     scenario.addTask(CONNECT, computeFor(2), sendTo(1), computeFor(30)).addReceivers(1);
     scenario.addTask(
         Stream.concat(
@@ -242,16 +242,17 @@ final class UpstreamRerunTest {
             worker -> scenario.simulation.network.holdFrames(senderWorker.getId(), worker.getId()));
     scenario.simulation.runFor(Duration.ofSeconds(15));
 
-    assertThat(scenario.finishRun()).containsExactly(1, 2);
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
     assertReceiverGetsTheMessage(1);
   }
 
+  /** Without the restart, the relay sends after 11 s. */
   @Test
-  void receiverOfAnEarlyRelayIsHeldWithIt() {
+  void receiverOfAnEarlyRelayKeepsItsDistanceToIt() {
     scenario.addTask(CONNECT, computeFor(30)).addReceivers(2);
     scenario.addTask(computeFor(10));
     scenario.addTask(CONNECT, receiveWithin(1), sendTo(3)).addDependencies(1).addReceivers(3);
-    scenario.addTask(CONNECT, receiveWithin(5));
+    scenario.addTask(CONNECT, receiveWithin(13));
 
     restartFirstTaskAfter(13);
 
@@ -415,7 +416,7 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  void pollerThatGivesUpOnOneSenderRunsAgainDespiteAMessageOfAnother() {
+  void pollerOutlastsThePartitionOfOneSenderDespiteAMessageOfAnother() {
     scenario.addTask(CONNECT, computeFor(2), sendTo(2), computeFor(30)).addReceivers(2);
     scenario.addTask(CONNECT, computeFor(8), sendTo(2), computeFor(30)).addReceivers(2);
     scenario.addTask(
@@ -430,11 +431,12 @@ final class UpstreamRerunTest {
         scenario.getWorkerOf(0).getId(), scenario.getWorkerOf(2).getId());
     scenario.simulation.runFor(Duration.ofSeconds(11));
 
-    assertThat(scenario.finishRun()).containsExactly(1, 1, 2);
+    assertThat(scenario.finishRun()).containsExactly(1, 1, 1);
+    assertThat(scenario.getAttempt(2).history.getReceivedCount(0)).isOne();
   }
 
   @Test
-  void pollerThatGivesUpInAPartitionRunsAgainAlthoughItLaterDrains() {
+  void pollerDoesNotGiveUpInAPartitionBeforeItDrains() {
     scenario.addTask(CONNECT, computeFor(2), sendTo(1), computeFor(10)).addReceivers(1);
     scenario.addTask(
         Stream.of(
@@ -450,7 +452,11 @@ final class UpstreamRerunTest {
         scenario.getWorkerOf(0).getId(), scenario.getWorkerOf(1).getId());
     scenario.simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(scenario.finishRun()).containsExactly(1, 2);
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
+    assertReceiverGetsTheMessage(1);
+    // Without the partition, the polls at 0, 1 and perhaps 2 s find nothing.
+    assertThat(scenario.getAttempt(1).timeouts.getExpiredCountAtLastMessage())
+        .isLessThanOrEqualTo(3);
   }
 
   @Test
@@ -578,11 +584,11 @@ final class UpstreamRerunTest {
     assertReceiverGetsTheMessage(2);
   }
 
-  /** The hold would disturb a receiver that reads a clock, whose rerun would repeat the hold. */
+  /** The hold disturbs a receiver, whose rerun repeats the wait. */
   @Test
-  void rerunThatWaitsForItsPoolDoesNotHoldAReceiverOnItsCycle() {
+  void rerunThatWaitsForItsPoolRestartsItsCycleAtMostOnce() {
     scenario.poolDepths.put("pool", 1);
-    scenario.addTask(CONNECT, sendTo(1), DRAIN).addReceivers(1);
+    scenario.addTask(CONNECT, new Instruction.ArmTimer(), sendTo(1), DRAIN).addReceivers(1);
     scenario.addTask(CONNECT, receiveWithin(10));
     scenario.addTask(computeFor(4)).addDependencies(1).getRequirementsBuilder().setPool("pool");
     scenario.addTask(computeFor(4)).addDependencies(1).getRequirementsBuilder().setPool("pool");
@@ -591,9 +597,8 @@ final class UpstreamRerunTest {
     scenario.finishRun();
 
     scenario.executeCommand(Commands.createRestart(0));
-    scenario.simulation.runFor(Duration.ofSeconds(6));
 
-    assertThat(scenario.getAttempt(0).heldCallCount).isZero();
+    assertThat(scenario.finishRun()).allMatch(number -> number <= 3);
   }
 
   @Test

@@ -33,6 +33,9 @@ final class AttemptClock {
   private boolean hasAdvanced;
   private boolean isStopped;
 
+  /** For how long the run's clock has been standing still, as of the last round. */
+  private long stoppedNanos;
+
   AttemptClock(LongSupplier nanoTime) {
     this.openTime = new Stopwatch(nanoTime);
     this.taskTime = new Stopwatch(openTime::getElapsedNanos);
@@ -82,8 +85,10 @@ final class AttemptClock {
         mark -> {
           long creditNanos = Math.min(mark.openNanos() - confirmedMark.openNanos(), maxCreditNanos);
           confirmedNanos = Math.min(confirmedNanos + creditNanos, mark.taskNanos());
-          confirmedMark = mark;
           isStopped = maxCreditNanos == 0;
+          stoppedNanos =
+              isStopped ? stoppedNanos + mark.openNanos() - confirmedMark.openNanos() : 0;
+          confirmedMark = mark;
           hasAdvanced |= !isStopped;
         });
     pendingMark = Optional.empty();
@@ -116,7 +121,7 @@ final class AttemptClock {
 
   /** Returns whether a receive has to be held, so that the task's own clocks stop too. */
   boolean isHolding() {
-    return (holdsWhenAhead && getLeadNanos() > 2 * intervalNanos)
+    return (holdsWhenAhead && Math.max(getLeadNanos(), stoppedNanos) > 2 * intervalNanos)
         || openTime.getElapsedNanos() - confirmedMark.openNanos() > 3 * intervalNanos;
   }
 

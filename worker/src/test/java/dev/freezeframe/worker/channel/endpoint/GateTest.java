@@ -75,13 +75,16 @@ class GateTest {
   void receiveTimeoutExcludesFrozenTime() {
     task.call(new Request.Receive(1, OptionalLong.of(Duration.ofSeconds(100).toNanos())));
     cluster.advanceTime(Duration.ofSeconds(30));
+    task.runClockRound(true);
     task.freeze(new Epoch(2));
     cluster.advanceTime(Duration.ofHours(1));
     task.resume(new Epoch(3));
     cluster.advanceTime(Duration.ofSeconds(69));
+    task.runClockRound(true);
     assertThat(task.replies).isEmpty();
 
-    cluster.advanceTime(Duration.ofSeconds(5));
+    cluster.advanceTime(Duration.ofSeconds(1));
+    task.runClockRound(true);
     assertThat(task.replies).containsExactly(Reply.Status.TIMEOUT);
     assertThat(task.endpoint.getReceiveWaitNanos()).isEqualTo(Duration.ofSeconds(100).toNanos());
   }

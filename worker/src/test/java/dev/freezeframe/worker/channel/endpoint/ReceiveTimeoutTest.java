@@ -76,7 +76,6 @@ class ReceiveTimeoutTest {
     assertThat(receiver.replies).isEmpty();
     runRounds(1, true);
     assertThat(receiver.replies).containsExactly(Reply.Status.TIMEOUT);
-    assertThat(receiver.callHeld).isFalse();
   }
 
   @Test
