@@ -18,7 +18,6 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LeaderStarted;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.WorkerId;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -89,8 +88,9 @@ final class Leader {
             publisher::sendLease);
     var clockPorts =
         new ClockPorts(publisher, () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()));
-    Duration clockInterval = settings.fenceTimeout().dividedBy(CLOCK_ROUNDS_PER_FENCE_TIMEOUT);
-    clocks = new RunClocks(run -> new RunClock(run, thread, clockInterval, clockPorts));
+    var pacer =
+        new RoundPacer(thread, settings.fenceTimeout().dividedBy(CLOCK_ROUNDS_PER_FENCE_TIMEOUT));
+    clocks = new RunClocks(run -> new RunClock(run, thread, pacer, clockPorts));
     var topology =
         new TopologyPlanner(
             cluster,

@@ -30,11 +30,6 @@ import org.jspecify.annotations.Nullable;
  * <p>No condition depends on the progress of a task, which may itself wait for a timeout.
  */
 final class RunClock {
-  /** At most this many workers are asked per round interval, unless the run has more. */
-  private static final int MAX_WORKERS_PER_INTERVAL = 2000;
-
-  private static final int MAX_ROUNDS_PER_INTERVAL = 50;
-
   /** What a clock needs from the rest of the leader. */
   interface Ports {
     boolean isLive(WorkerId worker);
@@ -77,6 +72,7 @@ final class RunClock {
 
   private final Run run;
   private final ControlThread thread;
+  private final RoundPacer pacer;
   private final Ports ports;
   private final long intervalNanos;
   private final long minToleranceNanos;
@@ -102,12 +98,12 @@ final class RunClock {
   private boolean isClosed;
   private OptionalLong timerDueNanos = OptionalLong.empty();
 
-  /** {@code interval} is the time between two rounds that no timeout waits for. */
-  RunClock(Run run, ControlThread thread, Duration interval, Ports ports) {
+  RunClock(Run run, ControlThread thread, RoundPacer pacer, Ports ports) {
     this.run = run;
     this.thread = thread;
     this.ports = ports;
-    this.intervalNanos = interval.toNanos();
+    this.pacer = pacer;
+    this.intervalNanos = pacer.getIntervalNanos();
     this.minToleranceNanos = intervalNanos / 4;
     this.toleranceNanos = minToleranceNanos;
     this.runningTime = new Stopwatch(thread::getNanoTime);
@@ -135,7 +131,7 @@ final class RunClock {
     runningTime.setRunning(isRunning);
     if (isRunning) {
       // A timer keeps the next round behind the directive.
-      armTimer(intervalNanos / MAX_ROUNDS_PER_INTERVAL);
+      armTimer(pacer.getMinSpacingNanos());
     }
   }
 
@@ -176,7 +172,7 @@ final class RunClock {
     if (round != null && !round.unansweredWorkers.isEmpty()) {
       armTimer(minToleranceNanos);
     } else if (round != null && !tryCompleteRound(round)) {
-      armTimer(intervalNanos / MAX_ROUNDS_PER_INTERVAL);
+      armTimer(pacer.getMinSpacingNanos());
     } else if (round != null) {
       endRound(round);
       reconcile();
@@ -203,10 +199,7 @@ final class RunClock {
   private long computeSpacingNanos() {
     boolean isUrgent = !nextRequesters.isEmpty() || promptRoundCount < 2;
     return isUrgent
-        ? Math.clamp(
-            intervalNanos / MAX_WORKERS_PER_INTERVAL * run.getWorkers().size(),
-            intervalNanos / MAX_ROUNDS_PER_INTERVAL,
-            intervalNanos)
+        ? pacer.computeSpacingNanos(run.getId(), run.getWorkers().size())
         : intervalNanos;
   }
 

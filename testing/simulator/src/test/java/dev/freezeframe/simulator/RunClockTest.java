@@ -93,6 +93,34 @@ final class RunClockTest {
   }
 
   @Test
+  void taskTimeoutOfAWaitingReceiverIsLateByAtMostTwoRounds() {
+    scenario.addTask(CONNECT, computeFor(100)).addReceivers(1);
+    scenario.addTask(CONNECT, DRAIN).setTimeoutMs(2000);
+    scenario.startRun();
+
+    simulation.runFor(Duration.ofMillis(1300));
+    assertThat(scenario.getTask(1).getPhase()).isEqualTo(TaskState.Phase.ASSIGNED);
+    simulation.runFor(Duration.ofMillis(800));
+    assertThat(scenario.getTask(1).getPhase()).isEqualTo(TaskState.Phase.FAILED);
+  }
+
+  /** A ring of 300 tasks whose fetches, launches and saves take up to several leases. */
+  @Test
+  void slowStartOfALargeCycleHoldsNoCall() {
+    Scenario ring = new Scenario(new ClusterShape(6, 6, 50, false), Interceptor.NONE);
+    for (int task = 0; task < 300; task++) {
+      int receiver = (task + 1) % 300;
+      ring.addTask(CONNECT, ARM_TIMER, sendTo(receiver), closeChannelTo(receiver), DRAIN)
+          .addReceivers(receiver)
+          .setChannelCycle(0);
+    }
+    ring.simulation.setSlowIoProbability(1);
+    ring.startRun();
+
+    assertThat(ring.finishRun()).containsOnly(1);
+  }
+
+  @Test
   void timeoutExpiresAfterAFailover() {
     startIdleChannel(Duration.ofSeconds(2), /* repeatCount= */ 1);
 
