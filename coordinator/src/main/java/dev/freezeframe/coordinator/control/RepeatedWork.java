@@ -9,13 +9,13 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
- * Tells how far the live reruns of one run have come. All times are the run's running time.
+ * Tells how far the live reruns of one run have come.
  *
- * <p>A rerun's <em>position</em> is the first start of its task plus the time since its own start.
- * Once it has repeated the work of its predecessor, it is behind the present by at most that work.
- * The run's clock does not advance for a task that first started after the lowest position: a
- * receiver that started 8 s after its sender is given those 8 s again. A position advances with
- * time alone, so the members of a cycle that run again together do not block each other.
+ * <p>A rerun's <em>position</em> is its {@linkplain StartOffsets start offset} plus the running
+ * time since its assignment. Once it has repeated the work of its predecessors, it is behind the
+ * run's running time by at most that work. The run's clock does not advance for a task whose offset
+ * exceeds the lowest position: a receiver that starts 8 s after its sender is given those 8 s
+ * again. A position advances with time alone, so the members of a cycle do not block each other.
  */
 final class RepeatedWork {
   /** An attempt that was assigned further in the future shows that the clock was set back. */
@@ -25,6 +25,7 @@ final class RepeatedWork {
   private record Lag(int task, AttemptState attempt, long lagMs, long endMs) {}
 
   private final Run run;
+  private final StartOffsets offsets;
 
   /** Outdated entries are dropped when they reach the head. */
   private final Queue<Lag> lags =
@@ -32,16 +33,12 @@ final class RepeatedWork {
 
   RepeatedWork(Run run) {
     this.run = run;
+    this.offsets = new StartOffsets(run);
   }
 
-  /** Returns when the first attempt of a task was assigned. */
-  static long getFirstStartMs(TaskState task) {
-    for (AttemptState earlier : task.getEarlierList()) {
-      if (earlier.hasWorker()) {
-        return earlier.getAssignedAtRunningTimeMs();
-      }
-    }
-    return task.getCurrent().getAssignedAtRunningTimeMs();
+  /** Returns 0 until the first supersession, which sends the assignments that it affects again. */
+  long computeOffsetMs(int task) {
+    return run.getHeader().getSupersessionCount() > 0 ? offsets.computeOffsetMs(task) : 0;
   }
 
   void addIfRerun(int task) {
@@ -53,10 +50,9 @@ final class RepeatedWork {
         state.getEarlierList().stream()
             .filter(AttemptState::hasWorker)
             .mapToLong(old -> old.getEndedAtRunningTimeMs() - old.getAssignedAtRunningTimeMs())
-            .max()
-            .orElse(0);
+            .reduce(0, Math::max);
     AttemptState attempt = state.getCurrent();
-    long lagMs = attempt.getAssignedAtRunningTimeMs() - getFirstStartMs(state);
+    long lagMs = attempt.getAssignedAtRunningTimeMs() - offsets.computeOffsetMs(task);
     lags.add(new Lag(task, attempt, lagMs, attempt.getAssignedAtRunningTimeMs() + workMs));
     lags.add(new Lag(task, attempt, Math.min(lagMs, workMs), Long.MAX_VALUE));
   }

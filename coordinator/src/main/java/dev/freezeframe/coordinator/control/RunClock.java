@@ -120,10 +120,11 @@ final class RunClock {
 
   void describeAttempt(Assignment.Builder assignment) {
     int task = assignment.getAttempt().getTask();
-    assignment
-        .setClockIntervalNanos(intervalNanos)
-        .setPrecedesReceiver(upstreamTasks.get(task))
-        .setFirstStartMs(RepeatedWork.getFirstStartMs(run.getTask(task)));
+    assignment.setClockIntervalNanos(intervalNanos).setPrecedesReceiver(upstreamTasks.get(task));
+    if (assignment.getDisposition() == Assignment.Disposition.EXECUTE
+        && run.getGraph().getSenders(task).length > 0) {
+      assignment.setStartOffsetMs(repeatedWork.computeOffsetMs(task));
+    }
   }
 
   void onHeaderChanged() {

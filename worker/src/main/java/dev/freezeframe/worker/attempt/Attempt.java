@@ -241,7 +241,8 @@ public final class Attempt {
 
   public void endClockRound(ClockResult round) {
     boolean awaitsRepeatedWork =
-        round.hasRepeatedThroughMs() && round.getRepeatedThroughMs() < assignment.getFirstStartMs();
+        round.hasRepeatedThroughMs()
+            && round.getRepeatedThroughMs() < assignment.getStartOffsetMs();
     ports.endpoint().endClockRound(awaitsRepeatedWork ? 0 : round.getMaxCreditNanos());
     if (stage == Stage.EXECUTING && !findRemainingTime().map(Duration::isPositive).orElse(true)) {
       reconcile();
