@@ -88,7 +88,6 @@ final class CallDispatcher {
   private boolean callHeld;
   private boolean hasReportedTimeout;
   private boolean hasRequestedRound;
-  private Runnable receiveTimeoutListener = () -> {};
   private boolean discarding;
   private boolean postponing;
   private OptionalLong timerDueNanos = OptionalLong.empty();
@@ -144,10 +143,6 @@ final class CallDispatcher {
   /** See {@link TaskEndpoint#closeChannelsBeforeCommit}. */
   boolean closeChannelsBeforeCommit() {
     return gateState == GateState.OPEN && outbox.closeChannelsBeforeCommit(gate.epoch());
-  }
-
-  void setReceiveTimeoutListener(Runnable timeoutListener) {
-    receiveTimeoutListener = timeoutListener;
   }
 
   /** Stops the task's time while a call waits for the run's clock, and reports a held call. */
@@ -404,7 +399,6 @@ final class CallDispatcher {
       if (inbox.recordExpiredWait()) {
         listener.onWaitExpired();
       }
-      receiveTimeoutListener.run();
       return Reply.Status.TIMEOUT;
     }
     if (gate.stepping() && !stepBlockReported) {

@@ -75,13 +75,6 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
-  /** {@code timeoutListener} runs before the reply to each receive that times out. */
-  public void setReceiveTimeoutListener(Runnable timeoutListener) {
-    synchronized (context) {
-      dispatcher.setReceiveTimeoutListener(timeoutListener);
-    }
-  }
-
   public void setStoppedByDebugger(boolean stopped) {
     stoppedByDebugger = stopped;
   }
