@@ -50,4 +50,4 @@ SEEDS
 - A fault anywhere in the run delays every timeout. So does a leader that does not answer, which held only the receivers of unassigned senders before.
 - In a run on 2,000 workers a timeout is up to 1 s late. It was one round trip.
 - A task's own deadlines see up to 4 s of a fault before its `receive` is held.
-- A receiver that starts after a rerun has finished does not wait for the tasks that follow that rerun for the first time.
+- A rerun upstream delays the first timeout of each later receiver of the run whose ancestors take longer, by at most the repeated work, even if it does not wait for that rerun.

@@ -108,7 +108,7 @@ final class RunClock {
     this.toleranceNanos = minToleranceNanos;
     this.runningTime = new Stopwatch(thread::getNanoTime);
     this.lastStartNanos = thread.getNanoTime();
-    this.repeatedWork = new RepeatedWork(run);
+    this.repeatedWork = new RepeatedWork(run, upstreamTasks);
     TaskGraph graph = run.getGraph();
     Reachability.addReachableTasks(
         IntStream.range(0, graph.getTaskCount())
@@ -137,9 +137,7 @@ final class RunClock {
   }
 
   void onRerunChanged(int task) {
-    if (upstreamTasks.get(task)) {
-      repeatedWork.addIfRerun(task);
-    }
+    repeatedWork.addIfRerun(task);
   }
 
   /** Starts the next round early, because a timeout on {@code worker} waits for it. */

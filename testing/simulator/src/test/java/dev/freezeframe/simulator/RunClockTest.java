@@ -188,6 +188,27 @@ final class RunClockTest {
     assertThat(scenario.getAttempt(1).timeouts.getExpiredCount()).isZero();
   }
 
+  /** The receiver starts only after the rerun has ended. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void receiverKeepsItsDistanceToTheSuccessorOfARerun(boolean hasFailover) {
+    scenario.addTask(computeFor(10));
+    scenario.addTask(CONNECT, computeFor(20), sendTo(3)).addDependencies(0).addReceivers(3);
+    scenario.addTask(computeFor(28));
+    scenario.addTask(CONNECT, receiveWithin(Duration.ofSeconds(5))).addDependencies(2);
+    scenario.startRun();
+    simulation.runFor(Duration.ofSeconds(7));
+
+    scenario.executeCommand(Commands.createRestart(0));
+    simulation.runFor(Duration.ofSeconds(13));
+    if (hasFailover) {
+      simulation.log.deposeLeader(Duration.ZERO);
+    }
+
+    scenario.finishRun();
+    assertThat(scenario.getAttempt(3).timeouts.getExpiredCount()).isZero();
+  }
+
   /** Each member sends only after its timeouts, so the cycle stands still while the clock does. */
   @Test
   void restartedCycleDoesNotWaitForItsOwnRepeatedWork() {
