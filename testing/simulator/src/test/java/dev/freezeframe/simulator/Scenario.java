@@ -53,7 +53,7 @@ final class Scenario {
     simulation.runFor(Duration.ofSeconds(1));
   }
 
-  private Scenario(Simulation simulation) {
+  Scenario(Simulation simulation) {
     this.simulation = simulation;
   }
 
