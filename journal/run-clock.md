@@ -46,6 +46,7 @@ SEEDS
 
 ## Costs
 
+- A rerun's position uses the running time, as before. If a new leader's wall clock is ahead and the step is not measured, the receivers stop waiting for that rerun.
 - A run with channels sends two more frames per worker and second, and three per worker for each early round.
 - A fault anywhere in the run delays every timeout. So does a leader that does not answer, which held only the receivers of unassigned senders before.
 - In a run on 2,000 workers a timeout is up to 1 s late. It was one round trip.

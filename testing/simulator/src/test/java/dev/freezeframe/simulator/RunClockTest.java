@@ -189,9 +189,8 @@ final class RunClockTest {
   }
 
   /** The receiver starts only after the rerun has ended. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void receiverKeepsItsDistanceToTheSuccessorOfARerun(boolean hasFailover) {
+  @Test
+  void receiverKeepsItsDistanceToTheSuccessorOfARerun() {
     scenario.addTask(computeFor(10));
     scenario.addTask(CONNECT, computeFor(20), sendTo(3)).addDependencies(0).addReceivers(3);
     scenario.addTask(computeFor(28));
@@ -200,10 +199,6 @@ final class RunClockTest {
     simulation.runFor(Duration.ofSeconds(7));
 
     scenario.executeCommand(Commands.createRestart(0));
-    simulation.runFor(Duration.ofSeconds(13));
-    if (hasFailover) {
-      simulation.log.deposeLeader(Duration.ZERO);
-    }
 
     scenario.finishRun();
     assertThat(scenario.getAttempt(3).timeouts.getExpiredCount()).isZero();

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A cycle whose members advance only by timeouts ends after random faults, and sees no false one.
- * A member that a hold disturbs is disturbed in every attempt.
+ * A cycle whose members advance only by timeouts ends after random faults, and sees no false one. A
+ * member that a hold disturbs is disturbed in every attempt.
  */
 final class TimeoutCycleTest {
   static IntStream listSeeds() {
