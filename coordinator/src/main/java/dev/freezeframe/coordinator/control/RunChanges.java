@@ -133,6 +133,7 @@ final class RunChanges {
             .setUpstreamRerunCount(state.getUpstreamRerunCount())
             .setTaskName(plan.getName())
             .setFollowsDisturbed(disturbedCount > 0)
+            .setWasEverDisturbed(run.getTask(attempt.getTask()).getExtraRetries() > 0)
             .setQueueable(
                 run.getGraph().hasQueueableTasks()
                     && !run.getGraph().hasHighFanIn(attempt.getTask()));

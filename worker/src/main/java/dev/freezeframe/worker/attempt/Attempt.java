@@ -458,9 +458,12 @@ public final class Attempt {
    */
   private void startCommandIfDue() {
     if (stage == Stage.LAUNCHING && sandboxCreated && evaluateBreakpoints(Location.Kind.BEFORE)) {
-      ports
-          .execution()
-          .setRunPausedTime(Duration.ofMillis(context.getDirective().getPausedTimeMs()));
+      // An offset needs virtual time, which could disturb each rerun in the same way.
+      if (!assignment.getWasEverDisturbed()) {
+        ports
+            .execution()
+            .setRunPausedTime(Duration.ofMillis(context.getDirective().getPausedTimeMs()));
+      }
       enterStage(Stage.EXECUTING, "nothing holds the attempt");
       ports.endpoint().markLaunched();
       // A hold can disturb a task. If the lead that its rerun causes were held too, that would
