@@ -91,8 +91,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.endpoint = endpoint;
     this.pythonDirectory = pythonDirectory;
     this.inputSpace = inputSpace;
-    this.workspace =
-        new Workspace(attempt, storage, inputSpace, launcher.getCapabilities().overlays());
+    this.workspace = new Workspace(attempt, storage, inputSpace, launcher.getCapabilities());
     this.log = storage.getLogs().createLog(attempt);
     this.linkedOutputs = new LinkedOutputs(storage.getStore());
     this.listener = listener;

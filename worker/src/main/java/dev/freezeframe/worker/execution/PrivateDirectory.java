@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.store.SpaceClaim;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
@@ -20,28 +21,42 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.worker.observation.WorkflowObserver;
+import dev.freezeframe.worker.overlay.InputOverlay;
+import dev.freezeframe.worker.overlay.Layer;
+import dev.freezeframe.worker.overlay.LayerCache;
+import dev.freezeframe.worker.sandbox.OverlayMount;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A directory with private copies of the declared inputs, from which the declared outputs are
- * taken.
+ * The working directory of a task: its declared inputs, as private copies or in shared layers, and
+ * the declared outputs that it leaves.
  */
 final class PrivateDirectory {
   /** Relative to the scratch directory of the attempt. */
   static final Path PATH = Path.of("work");
 
-  private static final int BLOCK_BYTES = 4096;
+  private static final Path OVERLAY_WORK_PATH = Path.of("input-overlay");
+
+  /** With three bytes for each character, a path in a layer then needs no alias. */
+  private static final int MAX_SHARED_PATH_LENGTH = 1000;
+
+  private static final int MAX_CONCURRENT_LAYER_COUNT = 4;
   private static final int MAX_REUSED_PARENT_COUNT = 8;
   private static final int MAX_REUSED_PATH_LENGTH = 1000;
 
@@ -51,7 +66,18 @@ final class PrivateDirectory {
   private final InputMemory inputMemory;
 
   private final Path directory;
+  private final Path overlayWorkDirectory;
   private final PathAliases aliases;
+  private final LayerCache layerCache;
+
+  /** Present if large inputs are shared: the run for which their layers are checked. */
+  private final Optional<String> sharingRun;
+
+  /** By the path of their input. */
+  private final Map<String, Layer> layers = new ConcurrentHashMap<>();
+
+  private final Set<WorkerAddress> sharedInputHolders = new LinkedHashSet<>();
+  private Optional<InputOverlay> overlay = Optional.empty();
 
   private List<FileEntry> inputEntries = List.of();
   private List<String> nestedOutputs = List.of();
@@ -64,7 +90,14 @@ final class PrivateDirectory {
 
   private boolean hasInputs;
 
-  PrivateDirectory(Path scratchDirectory, WorkerStorage storage, InputSpace.Share inputSpace) {
+  PrivateDirectory(
+      Path scratchDirectory,
+      WorkerStorage storage,
+      InputSpace.Share inputSpace,
+      Optional<String> sharingRun) {
+    this.sharingRun = sharingRun;
+    this.layerCache = storage.getLayers();
+    this.overlayWorkDirectory = scratchDirectory.resolve(OVERLAY_WORK_PATH);
     this.store = storage.getStore();
     this.fetcher = storage.getFetcher();
     this.inputSpace = inputSpace;
@@ -82,7 +115,7 @@ final class PrivateDirectory {
     while (!hasInputs) {
       try (var _ = inputMemory.acquirePermit(listingBytes);
           Reservation reservation = store.createReservation()) {
-        reservation.readBlobs(() -> tryPrepareInputs(specification, reservation, writer));
+        reservation.readBlobs(() -> tryPrepareInputs(specification, outputs, reservation, writer));
       }
       if (awaitedBytes.isPresent()) {
         inputSpace.acquireSpace(awaitedBytes.getAsLong()).close();
@@ -93,10 +126,55 @@ final class PrivateDirectory {
     for (String output : listRequiredPaths(outputs)) {
       writer.createParents(output);
     }
+    if (!layers.isEmpty()) {
+      prepareOverlay(listRequiredPaths(outputs));
+    }
+  }
+
+  private void prepareOverlay(List<String> outputs) throws IOException {
+    Files.createDirectory(overlayWorkDirectory);
+    overlay = Optional.of(new InputOverlay(directory, List.copyOf(layers.values()), aliases));
+    for (String path :
+        Stream.concat(inputEntries.stream().map(FileEntry::getPath), outputs.stream()).toList()) {
+      if (layers.keySet().stream()
+          .anyMatch(shared -> !shared.equals(path) && FileTrees.isWithin(path, shared))) {
+        overlay.orElseThrow().copyParentModes(path);
+      }
+    }
+  }
+
+  /** Returns the overlay that shows the shared inputs, if there are any. */
+  Optional<OverlayMount> findMount() {
+    return overlay.map(present -> present.describeMount(overlayWorkDirectory));
+  }
+
+  /** Returns whether the overlay has a directory, which only root can rename as it is. */
+  boolean hasSharedDirectory() {
+    return inputEntries.stream()
+        .anyMatch(
+            input ->
+                layers.containsKey(input.getPath())
+                    && (input.hasDirectory() || input.getPath().contains("/")));
+  }
+
+  void releaseLayers() {
+    layers.values().forEach(layerCache::releaseLayer);
+    layers.clear();
   }
 
   WorkflowObserver createObserver() {
-    return new WorkflowObserver(inputEntries, store);
+    return new WorkflowObserver(inputEntries, this::copyListing);
+  }
+
+  /** The store need not have kept the listings of an input whose layer an earlier attempt wrote. */
+  private void copyListing(Digest digest, OutputStream output) throws IOException {
+    try (Reservation reservation = store.createReservation()) {
+      fetcher.fetchBlobs(Map.of(digest, List.copyOf(sharedInputHolders)), reservation);
+      store.copyBlob(digest, output);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the fetch of a listing was interrupted");
+    }
   }
 
   /** Successive tasks mostly write to the same few directories, which are worth reusing. */
@@ -116,10 +194,13 @@ final class PrivateDirectory {
   void checkOutputs(List<String> outermostOutputs) throws IOException {
     List<String> outputs = listRequiredPaths(outermostOutputs);
 
+    if (overlay.isPresent()) {
+      overlay.get().copyUpOutputs(outermostOutputs);
+    }
     Map<Path, Boolean> isRealByParent = new HashMap<>();
     for (String output : outputs) {
       Path file = directory.resolve(output);
-      if (!Files.exists(aliases.shortenPath(file), NOFOLLOW_LINKS)) {
+      if (!Files.exists(aliases.shortenPath(file), NOFOLLOW_LINKS) || isDeleted(file)) {
         throw new InvalidTreeException("the command did not create its output \"" + output + "\"");
       }
       // The worker would resolve the link outside the sandbox, where its own files are not hidden.
@@ -156,12 +237,19 @@ final class PrivateDirectory {
   private List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);
-    return new TreeScanner(sink, _ -> true, aliases).scanPaths(directory, outputs);
+    return new TreeScanner(sink, file -> !isDeleted(file), aliases).scanPaths(directory, outputs);
+  }
+
+  private boolean isDeleted(Path file) {
+    return overlay.isPresent() && overlay.get().isDeleted(file);
   }
 
   /** Sets {@link #hasInputs}, or else what the next try needs. */
   private void tryPrepareInputs(
-      AttemptSpecification specification, Reservation reservation, TreeWriter writer)
+      AttemptSpecification specification,
+      List<String> outputs,
+      Reservation reservation,
+      TreeWriter writer)
       throws IOException, InterruptedException {
     List<RemoteTree> inputs = new ArrayList<>();
     Map<Digest, List<WorkerAddress>> earlierConsumers = new HashMap<>();
@@ -178,6 +266,9 @@ final class PrivateDirectory {
       inputs.add(
           handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
     }
+    inputEntries = inputs.stream().map(RemoteTree::entry).toList();
+    Set<String> sharedPaths = acquireCachedLayers(inputs, outputs, reservation);
+    inputs.removeIf(input -> layers.containsKey(input.entry().getPath()));
     long measuredBytes = fetcher.fetchListings(inputs, listingBytes, reservation);
     if (measuredBytes > listingBytes) {
       // Each level may be larger again, and doubling bounds the number of tries.
@@ -185,15 +276,42 @@ final class PrivateDirectory {
       return;
     }
     fetcher.fetchTrees(inputs, earlierConsumers, reservation);
-    inputEntries = inputs.stream().map(RemoteTree::entry).toList();
-    writeInputs(inputEntries, writer);
+    writeInputs(inputs.stream().map(RemoteTree::entry).toList(), sharedPaths, writer);
   }
 
-  private void writeInputs(List<FileEntry> inputs, TreeWriter writer)
+  /** Returns the paths of all inputs that should be shared, whether they have a layer or not. */
+  private Set<String> acquireCachedLayers(
+      List<RemoteTree> inputs, List<String> outputs, Reservation reservation)
+      throws IOException, InterruptedException {
+    Set<String> sharedPaths = new HashSet<>();
+    if (sharingRun.isEmpty()) {
+      return sharedPaths;
+    }
+    for (RemoteTree input :
+        new SharedInputSelector(fetcher, store, reservation).selectInputs(inputs, outputs)) {
+      String path = input.entry().getPath();
+      sharedPaths.add(path);
+      sharedInputHolders.addAll(input.holders());
+      if (!layers.containsKey(path)) {
+        layerCache
+            .tryAcquireInput(sharingRun.get(), input.entry())
+            .ifPresent(layer -> layers.put(path, layer));
+      }
+    }
+    return sharedPaths;
+  }
+
+  private void writeInputs(List<FileEntry> inputs, Set<String> sharedPaths, TreeWriter writer)
       throws IOException, InterruptedException {
     long copiedBytes = 0;
+    List<FileEntry> sharedInputs = new ArrayList<>();
+    List<FileEntry> privateInputs = new ArrayList<>();
     for (FileEntry input : inputs) {
-      copiedBytes += estimateCopyBytes(input);
+      TreeSize size = TreeSize.measureTree(input, store);
+      copiedBytes += size.diskBytes();
+      boolean isShared =
+          sharedPaths.contains(input.getPath()) && size.maxPathLength() <= MAX_SHARED_PATH_LENGTH;
+      (isShared ? sharedInputs : privateInputs).add(input);
     }
     Optional<SpaceClaim> acquired = inputSpace.acquireSpaceUnlessHeld(copiedBytes);
     if (acquired.isEmpty()) {
@@ -205,9 +323,10 @@ final class PrivateDirectory {
       BlobSource blobs =
           (digest, output) -> {
             store.copyBlob(digest, output);
-            claim.recordWrite(roundUpToBlocks(digest));
+            claim.recordWrite(TreeSize.roundUpToBlocks(digest));
           };
-      for (FileEntry input : inputs) {
+      createLayers(sharedInputs, blobs);
+      for (FileEntry input : privateInputs) {
         // Directories would merge, and an input replaces what a source directory has at its path.
         if (input.hasDirectory()) {
           writer.clearPath(input.getPath());
@@ -218,20 +337,22 @@ final class PrivateDirectory {
     hasInputs = true;
   }
 
-  /** A directory counts with the size of its listing, which {@link TreeWriter} also reads. */
-  private long estimateCopyBytes(FileEntry entry) throws IOException {
-    if (!entry.hasDirectory()) {
-      return roundUpToBlocks(entry.getFile());
+  private void createLayers(List<FileEntry> inputs, BlobSource blobs)
+      throws IOException, InterruptedException {
+    if (inputs.isEmpty()) {
+      return;
     }
-    long totalBytes = roundUpToBlocks(entry.getDirectory());
-    for (FileEntry child : FileTrees.readEntries(entry, store)) {
-      totalBytes += estimateCopyBytes(child);
-    }
-    return totalBytes;
-  }
-
-  private static long roundUpToBlocks(Digest blob) {
-    return Math.ceilDiv(blob.getSizeBytes(), BLOCK_BYTES) * BLOCK_BYTES;
+    ParallelTasks.runUntilFailure(
+        inputs,
+        MAX_CONCURRENT_LAYER_COUNT,
+        input -> {
+          try {
+            layers.put(
+                input.getPath(), layerCache.acquireInput(sharingRun.orElseThrow(), input, blobs));
+          } catch (InterruptedException _) {
+            throw new InterruptedIOException("the creation of a layer was interrupted");
+          }
+        });
   }
 
   /** Fetches only the directories on the way to {@code path}. */

@@ -13,6 +13,7 @@ import dev.freezeframe.worker.overlay.BuildEnvironment;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.OverlayMount;
+import dev.freezeframe.worker.sandbox.SandboxCapabilities;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
 import dev.freezeframe.worker.sandbox.TemporaryDirectories;
@@ -39,7 +40,7 @@ final class Workspace {
   private final AttemptId attempt;
   private final WorkerStorage storage;
   private final InputSpace.Share inputSpace;
-  private final boolean supportsOverlays;
+  private final SandboxCapabilities capabilities;
   private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
   private volatile Optional<PrivateDirectory> privateDirectory = Optional.empty();
   private Optional<RootMounts> roots = Optional.empty();
@@ -55,11 +56,11 @@ final class Workspace {
       AttemptId attempt,
       WorkerStorage storage,
       InputSpace.Share inputSpace,
-      boolean supportsOverlays) {
+      SandboxCapabilities capabilities) {
     this.attempt = attempt;
     this.storage = storage;
     this.inputSpace = inputSpace;
-    this.supportsOverlays = supportsOverlays;
+    this.capabilities = capabilities;
   }
 
   /** Fetches the inputs and creates the files. {@link #releaseFiles} must precede another try. */
@@ -69,7 +70,7 @@ final class Workspace {
     if (!specification.hasOverlay()) {
       privateOutputs = specification.getOutputsList();
       directories.addAll(PrivateDirectory.listOutputParents(privateOutputs));
-    } else if (supportsOverlays) {
+    } else if (capabilities.overlays()) {
       roots = Optional.of(new RootMounts(attempt, specification, storage));
       directories.addAll(roots.orElseThrow().acquireLayers());
     } else {
@@ -77,14 +78,32 @@ final class Workspace {
           "a Ninja build needs overlay mounts in a mount namespace, which this worker's machine does not permit");
     }
     scratch = Optional.of(storage.getScratchDirectories().acquireTree(directories));
+    // Without redirects, a shared directory can be renamed only with the help of the seccomp
+    // filter.
+    boolean sharesInputs =
+        !specification.hasOverlay()
+            && capabilities.overlays()
+            && (capabilities.overlayRedirects() || !specification.getUnobserved());
     privateDirectory =
-        Optional.of(new PrivateDirectory(getScratchDirectory(), storage, inputSpace));
+        Optional.of(
+            new PrivateDirectory(
+                getScratchDirectory(),
+                storage,
+                inputSpace,
+                Optional.of(attempt.getRun()).filter(_ -> sharesInputs)));
     privateDirectory.orElseThrow().prepareFiles(specification, privateOutputs);
     if (roots.isPresent()) {
       roots.get().prepareUpperLayer(getScratchDirectory());
       recorder = roots.map(RootMounts::createRecorder);
-    } else if (specification.getObservesHostFiles()) {
-      recorder = Optional.of(new AccessRecorder());
+    } else {
+      boolean preparesRenames =
+          !capabilities.overlayRedirects() && privateDirectory.orElseThrow().hasSharedDirectory();
+      recorder =
+          specification.getObservesHostFiles() || preparesRenames
+              ? Optional.of(
+                  AccessRecorder.createForWorkflow(
+                      specification.getObservesHostFiles(), preparesRenames))
+              : Optional.empty();
     }
     temporaryDirectories =
         TemporaryDirectories.create(
@@ -136,7 +155,10 @@ final class Workspace {
       Path logFile,
       ExposedDirectory pythonDirectory) {
     List<OverlayMount> mounts =
-        roots.map(present -> present.listMounts(getScratchDirectory())).orElse(List.of());
+        roots
+            .map(present -> present.listMounts(getScratchDirectory()))
+            .orElseGet(
+                () -> privateDirectory.flatMap(PrivateDirectory::findMount).stream().toList());
     var scratchPaths = new ScratchPaths(specification.getOverlay().getWorkspace());
     return new SandboxSpecification(
         specification.getCommand(),
@@ -167,7 +189,7 @@ final class Workspace {
   void checkOutputs() throws IOException {
     privateDirectory.orElseThrow().checkOutputs(privateOutputs);
     Optional<String> detachedPath = recorder.flatMap(AccessRecorder::findDetachedDirectory);
-    if (detachedPath.isPresent()) {
+    if (detachedPath.isPresent() && roots.isPresent()) {
       throw new InvalidTreeException(
           "the command renamed %s while a process was in it or had it open, and on a worker that is not root that process then finds it empty; leave that directory first"
               .formatted(detachedPath.get()));
@@ -234,7 +256,7 @@ final class Workspace {
           .collectObservations(roots.get().createScope(specification), storage.getDigests());
     }
     WorkflowObserver observer = privateDirectory.orElseThrow().createObserver();
-    return recorder.isPresent()
+    return recorder.isPresent() && specification.getObservesHostFiles()
         ? observer.observeInputsAndHost(recorder.get(), privateOutputs, storage.getDigests())
         : Optional.of(observer.observeInputs());
   }
@@ -267,6 +289,7 @@ final class Workspace {
 
   private void releaseFiles(Consumer<ScratchDirectories.Tree> treeReceiver) {
     roots.ifPresent(RootMounts::releaseLayers);
+    privateDirectory.ifPresent(PrivateDirectory::releaseLayers);
     Optional<ScratchDirectories.Tree> released = scratch;
     scratch = Optional.empty();
     released.ifPresent(treeReceiver);

@@ -8,6 +8,7 @@ import dev.freezeframe.worker.linux.RootDirectory;
 import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
 import dev.freezeframe.worker.observation.FileAccess.Operation;
+import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import dev.freezeframe.worker.sandbox.TemporaryDirectories;
 import java.io.IOException;
@@ -56,6 +57,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private final SequencedMap<FileAccess, FileAccess.Lookup> accesses = new LinkedHashMap<>();
 
   private final RootPaths rootPaths;
+  private final boolean recordsReads;
   private final DirectoryCopyUp copyUp;
   private final WorkingDirectoryCache workingDirectory = new WorkingDirectoryCache();
   private final ExistenceTests existenceTests = new ExistenceTests();
@@ -81,13 +83,29 @@ public final class AccessRecorder implements SystemCallHandler {
   private boolean mayHaveChangedMounts;
 
   public AccessRecorder(RootPaths rootPaths) {
-    this.rootPaths = rootPaths;
-    this.copyUp = new DirectoryCopyUp(rootPaths.getRoots());
+    this(rootPaths, rootPaths.getRoots(), /* recordsReads= */ true);
   }
 
   /** Creates the recorder of a task without roots. */
   public AccessRecorder() {
     this(new RootPaths(List.of(), List.of()));
+  }
+
+  private AccessRecorder(RootPaths rootPaths, List<String> overlayPaths, boolean recordsReads) {
+    this.rootPaths = rootPaths;
+    this.copyUp = new DirectoryCopyUp(overlayPaths);
+    this.recordsReads = recordsReads;
+  }
+
+  /**
+   * Creates the handler of a workflow task. With {@code preparesRenames}, its working directory is
+   * an overlay without redirects.
+   */
+  public static AccessRecorder createForWorkflow(boolean recordsReads, boolean preparesRenames) {
+    return new AccessRecorder(
+        new RootPaths(List.of(), List.of()),
+        preparesRenames ? List.of(SandboxLauncher.WORKING_DIRECTORY.toString()) : List.of(),
+        recordsReads);
   }
 
   /** Passes the calls on to {@code observer}, since a task can have only one handler. */
@@ -108,15 +126,15 @@ public final class AccessRecorder implements SystemCallHandler {
 
   @Override
   public SeccompFilter getFilter() {
-    return ObservedCall.FILTER;
+    return recordsReads ? ObservedCall.FILTER : ObservedCall.RENAME_FILTER;
   }
 
   @Override
   public void handleCalls(SeccompListener listener) {
     recordingLock.lock();
     try {
-      incompletenessReason = Optional.empty();
       var interruptions = new InterruptedCalls(listener, this::findInterruptionCause);
+      incompletenessReason = recordsReads ? Optional.empty() : Optional.of("they are not recorded");
       while (listener.receiveCall()) {
         if (interruptions.inspectCall()) {
           listener.continueCall();
@@ -198,7 +216,12 @@ public final class AccessRecorder implements SystemCallHandler {
   public boolean mayHaveFailedCall() {
     recordingLock.lock();
     try {
-      return hasRequestedListener || copyUp.hasDamagedDirectory() || hasInterruptedCall;
+
+      return hasRequestedListener
+          || copyUp.hasDamagedDirectory()
+          // Without the filter, a workflow task gets private copies of its inputs.
+          || (rootPaths.getRoots().isEmpty() && copyUp.findDetachedPath().isPresent())
+          || hasInterruptedCall;
     } finally {
       recordingLock.unlock();
     }
@@ -264,7 +287,8 @@ public final class AccessRecorder implements SystemCallHandler {
   /** Of the observed calls, only {@code connect} and the open of a FIFO wait for a signal. */
   private InterruptedCalls.Cause findInterruptionCause(int number, long[] values)
       throws IOException {
-    Optional<ObservedCall> call = ObservedCall.findCall(number);
+    Optional<ObservedCall> call =
+        ObservedCall.findCall(number).filter(known -> recordsReads || known.isInRenameFilter());
     if (call.isEmpty()) {
       return InterruptedCalls.Cause.CALL;
     }
@@ -314,6 +338,10 @@ public final class AccessRecorder implements SystemCallHandler {
     }
     ObservedCall call = knownCall.get();
     workingDirectory.beginCall(call, listener.getThreadId());
+    if (!recordsReads) {
+      // The filter does not report a change of the working directory.
+      workingDirectory.invalidateDirectory();
+    }
     switch (call) {
 
       // libseccomp tests for the flag with a null program.
@@ -325,7 +353,7 @@ public final class AccessRecorder implements SystemCallHandler {
       default -> {}
     }
     if (incompletenessReason.isPresent()
-        && (mayHaveChangedMounts || accesses.size() >= MAX_ACCESS_COUNT)) {
+        && (!recordsReads || mayHaveChangedMounts || accesses.size() >= MAX_ACCESS_COUNT)) {
       return;
     }
     mayHaveChangedMounts |= MOUNT_CALLS.contains(call);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -103,12 +104,10 @@ enum ObservedCall {
       Arrays.stream(values()).filter(call -> call.number >= 0).toList();
   private static final List<Optional<ObservedCall>> CALLS_BY_NUMBER = indexCalls();
 
-  static final SeccompFilter FILTER =
-      new SeccompFilter(
-          Stream.concat(
-                  EXISTING_CALLS.stream().map(ObservedCall::createRule),
-                  InterruptedCalls.RULES.stream())
-              .toList());
+  static final SeccompFilter FILTER = createFilter(_ -> true, /* reportsUnknownCalls= */ true);
+
+  static final SeccompFilter RENAME_FILTER =
+      createFilter(ObservedCall::isInRenameFilter, /* reportsUnknownCalls= */ false);
 
   private final int number;
 
@@ -127,6 +126,26 @@ enum ObservedCall {
         new ArrayList<>(Collections.nCopies(SeccompFilter.MAX_KNOWN_NUMBER + 1, Optional.empty()));
     EXISTING_CALLS.forEach(call -> calls.set(call.number, Optional.of(call)));
     return calls;
+  }
+
+  private static SeccompFilter createFilter(
+      Predicate<ObservedCall> selector, boolean reportsUnknownCalls) {
+    return new SeccompFilter(
+        Stream.concat(
+                EXISTING_CALLS.stream().filter(selector).map(ObservedCall::createRule),
+                InterruptedCalls.RULES.stream())
+            .toList(),
+        reportsUnknownCalls);
+  }
+
+  /** Returns whether a task whose reads are not recorded needs this call for its renames. */
+  boolean isInRenameFilter() {
+    return this == RENAME
+        || this == RENAMEAT
+        || this == RENAMEAT2
+        || this == FALLOCATE
+        || this == PTRACE
+        || this == SECCOMP;
   }
 
   int getNumber() {

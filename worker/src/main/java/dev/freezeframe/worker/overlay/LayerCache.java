@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
+import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerPrefetch;
+import dev.freezeframe.worker.overlay.LayerWriter.WrittenLayer;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,11 +46,22 @@ public final class LayerCache {
   /** Long enough for the next build of an edit cycle to reuse the layer of its sources. */
   private static final Duration UNUSED_LAYER_TIMEOUT = Duration.ofMinutes(10);
 
+  /**
+   * An unused input of a workflow stays this long for each attempt that has had it. Most large
+   * files have one consumer, and are then deleted before the kernel writes them to the disk.
+   */
+  private static final Duration INPUT_TIMEOUT_PER_USE = Duration.ofSeconds(2);
+
   private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(30);
 
   /** Provides the content of a layer that is not cached. */
   public interface ContentSource {
     LayerContent fetchContent() throws IOException, InterruptedException;
+  }
+
+  /** Writes the files of a layer that is not cached. */
+  private interface LayerFactory {
+    WrittenLayer createLayer(CacheEntry entry) throws IOException, InterruptedException;
   }
 
   private static final class CacheEntry {
@@ -72,6 +86,9 @@ public final class LayerCache {
     int referenceCount;
     long releaseTimeNanos;
 
+    /** The number of attempts that have had this input of a workflow, or 0 in a Ninja build. */
+    int inputUseCount;
+
     CacheEntry(ByteString key, Path directory) {
       this.key = key;
       this.directory = directory;
@@ -85,6 +102,13 @@ public final class LayerCache {
         }
       }
       return Optional.empty();
+    }
+
+    Duration getTimeout() {
+      Duration inputTimeout = INPUT_TIMEOUT_PER_USE.multipliedBy(inputUseCount);
+      return inputUseCount > 0 && inputTimeout.compareTo(UNUSED_LAYER_TIMEOUT) < 0
+          ? inputTimeout
+          : UNUSED_LAYER_TIMEOUT;
     }
 
     Path getWhiteoutDirectory() {
@@ -129,8 +153,57 @@ public final class LayerCache {
    */
   public Layer acquireLayer(String run, ByteString key, LayerLayout layout, ContentSource source)
       throws IOException, InterruptedException {
+    return acquireIntactLayer(run, key, entry -> writeLayer(entry, layout, source.fetchContent()));
+  }
+
+  /** Like {@link #acquireLayer}, for a layer that has only {@code input}, at its relative path. */
+  public Layer acquireInput(String run, FileEntry input, BlobSource blobs)
+      throws IOException, InterruptedException {
+    return countInputUse(
+        acquireIntactLayer(
+            run,
+            computeInputKey(input),
+            entry -> LayerWriter.writeInput(entry.directory, input, blobs)));
+  }
+
+  /**
+   * Like {@link #acquireInput}, but returns nothing unless the layer is intact or being created.
+   */
+  public Optional<Layer> tryAcquireInput(String run, FileEntry input)
+      throws IOException, InterruptedException {
+    ByteString key = computeInputKey(input);
+    synchronized (this) {
+      if (!layers.containsKey(key)) {
+        return Optional.empty();
+      }
+    }
+    try {
+      return Optional.of(
+          countInputUse(
+              acquireIntactLayer(
+                  run,
+                  key,
+                  entry -> {
+                    throw new NoSuchFileException(entry.directory.toString());
+                  })));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static ByteString computeInputKey(FileEntry input) {
+    return ByteString.copyFromUtf8("input").concat(input.toByteString());
+  }
+
+  private synchronized Layer countInputUse(Layer layer) {
+    getEntry(layer).inputUseCount++;
+    return layer;
+  }
+
+  private Layer acquireIntactLayer(String run, ByteString key, LayerFactory factory)
+      throws IOException, InterruptedException {
     for (int tryIndex = 0; tryIndex < MAX_TRY_COUNT; tryIndex++) {
-      CacheEntry layer = acquireEntry(Optional.of(run), key, layout, source);
+      CacheEntry layer = acquireEntry(Optional.of(run), key, factory);
       Optional<CacheEntry> damaged;
       try {
         damaged = layer.findDamagedPart(run);
@@ -157,13 +230,12 @@ public final class LayerCache {
     }
   }
 
-  private CacheEntry acquireEntry(
-      Optional<String> run, ByteString key, LayerLayout layout, ContentSource source)
+  private CacheEntry acquireEntry(Optional<String> run, ByteString key, LayerFactory factory)
       throws IOException, InterruptedException {
     CacheEntry layer = addReference(key);
     try {
       if (layer.complete == null) {
-        completeLayer(run, layer, layout, source);
+        completeLayer(run, layer, factory);
       }
       return layer;
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -179,13 +251,24 @@ public final class LayerCache {
           acquireEntry(
               Optional.empty(),
               request.getKey(),
-              new LayerLayout(request.getWorkspace()),
-              request::getContent));
+              entry ->
+                  writeLayer(
+                      entry, new LayerLayout(request.getWorkspace()), request.getContent())));
     }
   }
 
   public synchronized void releaseLayer(Layer layer) {
-    releaseEntry(requireNonNull(entriesByDirectory.get(layer.directories().getFirst())));
+    CacheEntry entry = getEntry(layer);
+    releaseEntry(entry);
+    if (entry.referenceCount == 0 && entry.getTimeout().compareTo(EVICTION_INTERVAL) < 0) {
+      CompletableFuture.delayedExecutor(
+              entry.getTimeout().toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+          .execute(() -> deleteUnusedLayers(Integer.MAX_VALUE));
+    }
+  }
+
+  private synchronized CacheEntry getEntry(Layer layer) {
+    return requireNonNull(entriesByDirectory.get(layer.directories().getFirst()));
   }
 
   private synchronized void releaseEntry(CacheEntry layer) {
@@ -212,8 +295,7 @@ public final class LayerCache {
     return layer;
   }
 
-  private void completeLayer(
-      Optional<String> run, CacheEntry layer, LayerLayout layout, ContentSource source)
+  private void completeLayer(Optional<String> run, CacheEntry layer, LayerFactory factory)
       throws IOException, InterruptedException {
     layer.writeLock.lockInterruptibly();
     try {
@@ -224,7 +306,8 @@ public final class LayerCache {
         if (isLowOnSpace()) {
           deleteUnusedLayers();
         }
-        complete = writeLayer(layer, layout, source.fetchContent());
+        WrittenLayer written = factory.createLayer(layer);
+        complete = written.layer();
         layer.fingerprint =
             new LayerFingerprint(
                 complete.directories().stream()
@@ -233,6 +316,8 @@ public final class LayerCache {
                             part.equals(layer.directory)
                                 || part.equals(layer.getWhiteoutDirectory()))
                     .toList(),
+                written.digests(),
+                written.writeStartNanos(),
                 run);
         layer.complete = complete;
       }
@@ -241,7 +326,7 @@ public final class LayerCache {
     }
   }
 
-  private Layer writeLayer(CacheEntry layer, LayerLayout layout, LayerContent content)
+  private WrittenLayer writeLayer(CacheEntry layer, LayerLayout layout, LayerContent content)
       throws IOException, InterruptedException {
     List<FileEntry> entries = content.getInputsList().stream().map(InputHandle::getEntry).toList();
     // Only the bottom layer has directories with content.
@@ -251,7 +336,7 @@ public final class LayerCache {
     Optional<CacheEntry> base = isBottom ? acquireBase(layer, entries) : Optional.empty();
     Optional<LayerContent> delta =
         base.isPresent() ? writer.findDelta(base.get().roots, content) : Optional.empty();
-    Layer written =
+    WrittenLayer written =
         writer.writeLayer(
             layer.directory,
             layer.getWhiteoutDirectory(),
@@ -259,10 +344,13 @@ public final class LayerCache {
             layout,
             delta.orElse(content));
     if (delta.isPresent()) {
-      return written.stackOn(requireNonNull(base.orElseThrow().complete));
+      return new WrittenLayer(
+          written.layer().stackOn(requireNonNull(base.orElseThrow().complete)),
+          written.digests(),
+          written.writeStartNanos());
     }
     releaseBase(layer);
-    if (isBottom && written.hardLinks().isEmpty()) {
+    if (isBottom && written.layer().hardLinks().isEmpty()) {
       layer.roots = entries;
     }
     return written;
@@ -342,7 +430,7 @@ public final class LayerCache {
     for (Iterator<CacheEntry> iterator = layers.reversed().values().iterator();
         iterator.hasNext(); ) {
       CacheEntry layer = iterator.next();
-      boolean expired = System.nanoTime() - layer.releaseTimeNanos > UNUSED_LAYER_TIMEOUT.toNanos();
+      boolean expired = System.nanoTime() - layer.releaseTimeNanos >= layer.getTimeout().toNanos();
       if (layer.referenceCount == 0 && (expired || ++unusedCount > maxRetainedCount)) {
         iterator.remove();
         entriesByDirectory.remove(layer.directory);

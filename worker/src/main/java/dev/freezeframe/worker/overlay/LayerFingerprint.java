@@ -6,6 +6,7 @@ import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.protocol.Digest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -35,14 +37,22 @@ final class LayerFingerprint {
   private long nextCheckNanos;
   private boolean isDamaged;
 
-  /** {@code run} is the one for which the layer has just been created, if that is known. */
-  LayerFingerprint(List<Path> directories, Optional<String> run)
+  /**
+   * @param writtenDigests by path, the files that need not be read, because they were verified
+   *     while they were written
+   * @param writeStartNanos when those writes began. A check takes no longer than they did.
+   * @param run the one for which the layer has just been created, if that is known
+   */
+  LayerFingerprint(
+      List<Path> directories,
+      Map<Path, Digest> writtenDigests,
+      long writeStartNanos,
+      Optional<String> run)
       throws IOException, InterruptedException {
     run.ifPresent(checkedRuns::add);
     this.directories = directories;
-    long startNanos = System.nanoTime();
-    this.expectedHash = computeHash(directories);
-    this.nextCheckNanos = computeNextCheckNanos(startNanos);
+    this.expectedHash = computeHash(directories, writtenDigests);
+    this.nextCheckNanos = computeNextCheckNanos(writeStartNanos);
   }
 
   /** Reads the layer again, unless that has recently been done for {@code run}. */
@@ -63,7 +73,7 @@ final class LayerFingerprint {
 
   private boolean hasExpectedHash() throws InterruptedException {
     try {
-      return computeHash(directories) == expectedHash;
+      return computeHash(directories, Map.of()) == expectedHash;
     } catch (IOException _) {
       return false;
     }
@@ -74,7 +84,8 @@ final class LayerFingerprint {
   }
 
   /** Returns a sum, which does not depend on the order of the entries. */
-  private static long computeHash(List<Path> directories) throws IOException, InterruptedException {
+  private static long computeHash(List<Path> directories, Map<Path, Digest> knownDigests)
+      throws IOException, InterruptedException {
     AtomicLong hash = new AtomicLong();
     List<Path> paths = directories;
     while (!paths.isEmpty()) {
@@ -87,7 +98,11 @@ final class LayerFingerprint {
             hash.addAndGet(
                 Digests.computeId(
                     ByteString.copyFromUtf8(
-                        path + "\0" + status.mode() + "\0" + describeContent(status))));
+                        path
+                            + "\0"
+                            + status.mode()
+                            + "\0"
+                            + describeContent(status, knownDigests))));
             if (status.isDirectory()) {
               children.addAll(LocalFiles.listChildren(path));
             }
@@ -97,7 +112,8 @@ final class LayerFingerprint {
     return hash.get();
   }
 
-  private static String describeContent(FileStatus status) throws IOException {
+  private static String describeContent(FileStatus status, Map<Path, Digest> knownDigests)
+      throws IOException {
     if (status.isSymbolicLink()) {
       return Files.readSymbolicLink(status.path()).toString();
     }
@@ -106,6 +122,10 @@ final class LayerFingerprint {
     }
     if ((status.mode() & FileMetadata.OWNER_READ_BIT) == 0) {
       return Long.toString(status.changeTimeNanos());
+    }
+    Digest known = knownDigests.get(status.path());
+    if (known != null) {
+      return Digests.toHex(known);
     }
     try (InputStream content = Files.newInputStream(status.path())) {
       return Digests.toHex(

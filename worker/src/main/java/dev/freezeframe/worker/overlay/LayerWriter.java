@@ -5,6 +5,7 @@ import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.RemoteTree;
+import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
@@ -20,9 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 
 /**
@@ -40,6 +45,9 @@ final class LayerWriter {
   /** The digests of all files would take 40 MB for each version of a large source tree. */
   private static final long MIN_LARGE_FILE_BYTES = 64 << 10;
 
+  /** A new layer, and what its {@link LayerFingerprint} needs. */
+  record WrittenLayer(Layer layer, Map<Path, Digest> digests, long writeStartNanos) {}
+
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final PackExtractor extractor;
@@ -55,7 +63,7 @@ final class LayerWriter {
    * Creates {@code directory}, and {@code whiteoutDirectory} if the layer deletes anything, and
    * {@code modeDirectory} if it has {@link RestrictedDirectories}.
    */
-  Layer writeLayer(
+  WrittenLayer writeLayer(
       Path directory,
       Path whiteoutDirectory,
       Path modeDirectory,
@@ -71,10 +79,12 @@ final class LayerWriter {
     }
     List<RemoteTree> trees = changes.listEntries();
     LayerEntries entries = new LayerEntries();
+    var writeStartNanos = new AtomicLong();
     try (Reservation reservation = store.createReservation()) {
       reservation.readBlobs(
           () -> {
             fetcher.fetchTrees(trees, reservation);
+            writeStartNanos.set(System.nanoTime());
             for (RemoteTree tree : trees) {
               entries.addTree(tree.entry(), store);
             }
@@ -88,14 +98,16 @@ final class LayerWriter {
     if (!restrictedModes.isEmpty()) {
       mountedDirectories.addFirst(modeDirectory);
     }
-    return new Layer(
-        directories,
-        mountedDirectories,
-        restrictedModes,
-        entries.listHardLinks(),
-        entries.getNewestTimeNanos(),
-        listLargeFileDigests(directory, entries),
-        entries.listLinkNames());
+    var layer =
+        new Layer(
+            directories,
+            mountedDirectories,
+            restrictedModes,
+            entries.listHardLinks(),
+            entries.getNewestTimeNanos(),
+            listLargeFileDigests(directory, entries),
+            entries.listLinkNames());
+    return new WrittenLayer(layer, listDigests(directory, entries), writeStartNanos.get());
   }
 
   /**
@@ -133,6 +145,49 @@ final class LayerWriter {
       // layer.
       return Optional.empty();
     }
+  }
+
+  /** Omits a path that has several entries, of which any may have been written last. */
+  private static Map<Path, Digest> listDigests(Path layer, LayerEntries entries) {
+    Map<Path, Digest> digests = new HashMap<>();
+    Set<Path> repeatedPaths = new HashSet<>();
+    for (FileEntry file : entries.getFiles()) {
+      Path path = layer.resolve(file.getPath());
+      if (digests.put(path, file.getFile()) != null) {
+        repeatedPaths.add(path);
+      }
+    }
+    entries
+        .getLinkedFiles()
+        .forEach(names -> names.forEach(name -> repeatedPaths.add(layer.resolve(name.getPath()))));
+    digests.keySet().removeAll(repeatedPaths);
+    return digests;
+  }
+
+  /**
+   * Writes one input of a workflow, all of whose blobs {@code blobs} has, at its path in {@code
+   * directory}.
+   */
+  static WrittenLayer writeInput(Path directory, FileEntry input, BlobSource blobs)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    LayerEntries entries = new LayerEntries();
+    entries.addTree(input, blobs);
+    TreeWriter writer = new TreeWriter(Files.createDirectory(directory));
+    for (FileEntry entry : entries.getDirectoriesAndSymbolicLinks()) {
+      writer.writeEntry(entry, blobs);
+    }
+    writeFilesInParallel(directory, entries.getFiles(), blobs);
+    var layer =
+        new Layer(
+            List.of(directory),
+            List.of(directory),
+            Map.of(),
+            new LinkedHashMap<>(),
+            0,
+            Map.of(),
+            Set.of());
+    return new WrittenLayer(layer, listDigests(directory, entries), startNanos);
   }
 
   private static Map<Path, Digest> listLargeFileDigests(Path layer, LayerEntries entries) {
@@ -173,7 +228,7 @@ final class LayerWriter {
         unpackedFiles.add(file);
       }
     }
-    writeFilesInParallel(layer, unpackedFiles);
+    writeFilesInParallel(layer, unpackedFiles, store);
     // The parallel threads create most directories of a source tree.
     ParallelTasks.runUntilFailure(
         PackExtractor.groupFiles(packedFiles),
@@ -217,7 +272,7 @@ final class LayerWriter {
   }
 
   /** Each thread gets one range, because the kernel serializes the changes to a directory. */
-  private void writeFilesInParallel(Path layer, List<FileEntry> files)
+  private static void writeFilesInParallel(Path layer, List<FileEntry> files, BlobSource blobs)
       throws IOException, InterruptedException {
     int filesPerThread =
         Math.max(MIN_FILES_PER_THREAD, Math.ceilDiv(files.size(), MAX_COPY_THREADS));
@@ -227,7 +282,7 @@ final class LayerWriter {
         batch -> {
           TreeWriter writer = new TreeWriter(layer);
           for (FileEntry file : batch) {
-            writer.writeEntry(file, store);
+            writer.writeEntry(file, blobs);
             FileMetadata.applyModifiedTime(file, writer.createParents(file.getPath()));
           }
         });

@@ -93,7 +93,8 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     return new SandboxCapabilities(
         cgroups.isPresent() ? "ptrace+cgroup" : "ptrace",
         setupSpawner.usesNamespaces(),
-        overlaysEnabled);
+        overlaysEnabled,
+        setupSpawner.hasOverlayRedirects());
   }
 
   @Override

@@ -190,6 +190,10 @@ final class MountPlanner implements AutoCloseable {
     return source;
   }
 
+  boolean hasTrustedAttributes() {
+    return hasTrustedAttributes;
+  }
+
   /** After a write-back error, the kernel refuses volatile mounts until a sync has reported it. */
   void recoverFromFailure(Exception failure) {
     if (ErrnoException.isCauseOf(failure, ErrnoException::isIoError)) {

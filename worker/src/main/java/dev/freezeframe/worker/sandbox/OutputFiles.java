@@ -90,7 +90,10 @@ record OutputFiles(SandboxSpecification specification, Path workingDirectory, Lo
   }
 
   private List<Path> listSavedDirectories() {
-    return specification.overlays().stream().map(OverlayMount::target).toList();
+    return specification.overlays().stream()
+        .map(OverlayMount::target)
+        .filter(target -> !target.equals(specification.hostWorkingDirectory()))
+        .toList();
   }
 
   private List<Path> listOutputs() {

@@ -91,6 +91,10 @@ final class SetupSpawner implements AutoCloseable {
     return mountPlanner.isPresent();
   }
 
+  boolean hasOverlayRedirects() {
+    return mountPlanner.filter(MountPlanner::hasTrustedAttributes).isPresent();
+  }
+
   /** Root needs no user namespace, and would lose its access to other users' files in one. */
   private boolean usesUserNamespace() {
     return usesNamespaces() && userId != 0;
