@@ -30,9 +30,19 @@ An overlay in a user namespace fails the rename of a lower directory with `EXDEV
 workflows worked before. Private copies on such workers would have left the usual installation without the gain. Their tasks get a filter
 for renames only, with the helper that Ninja edges already use.
 
-## Not built: fetching only what a task opens
+## Fetching only what a task uses
 
-A test of a Ninja build still gets every output of the build. The plan is a sparse placeholder for each large file in the layer, which the handler fills
-when an observed call resolves to its inode, and all of them before an unobservable call or an `exec`. The call then waits uninterruptibly for a transfer,
-so two things must exist first: a freeze that accepts such a thread as stopped, and clocks that stand still meanwhile. Write leases on the
+A task of a Ninja build sees the outputs of all its ancestors, and a test those of the whole build. Each worker stored all of them twice.
+
+The layer now has a hole for each large file. The handler resolves each observed path in the task's root, and fills the file if the inode is such a
+placeholder. **Wrong guess:** that `stat` need not count. Filling changes the ctime, and `tar --sparse` takes a file without blocks for a hole, so
+`ls -l` on a directory now fetches its large files. Packed files, of up to 256 KiB in an upload, and files of up to 64 KiB are still fetched with their layer.
+
+A worker that joined after a build with 200 MB of outputs, and ran only tests that read none of them, stored 2 MB afterwards.
+In one trial, a pause took 26 ms while a task waited for a file whose holders were suspended, and that attempt succeeded after the resume.
+
+Resolving every path cost the handlers 12.4 and 12.8 s for the library of libgit2, against 9.0 s without placeholders. They now skip a path in the roots that has neither
+the name of a placeholder nor a link. What that gains has not been measured.
+
+The call waits uninterruptibly, which the freeze accepts as stopped. Write leases on the
 placeholders would need no filter, but the kernel breaks them after 45 s and then lets the task read zeros.

@@ -52,6 +52,12 @@ class SharedInputsIT {
 
   @Test
   void changesAndRenamesHaveTheirUsualEffectWithoutRoot() throws IOException {
+    try (TestCluster unprivileged = startUnprivilegedCluster()) {
+      checkScripts(unprivileged);
+    }
+  }
+
+  static TestCluster startUnprivilegedCluster() {
     assumeTrue(System.getProperty("user.name").equals("root"), "all tests run as an ordinary user");
     assumeTrue(
         CommandRunner.forProgram("runuser")
@@ -59,10 +65,7 @@ class SharedInputsIT {
                 .exitCode()
             == 0,
         "the user nobody cannot read the checkout");
-    try (TestCluster unprivileged =
-        new TestCluster("--coordinators", 1, "--workers", 2).runAsUser("nobody").start()) {
-      checkScripts(unprivileged);
-    }
+    return new TestCluster("--coordinators", 1, "--workers", 2).runAsUser("nobody").start();
   }
 
   @Test

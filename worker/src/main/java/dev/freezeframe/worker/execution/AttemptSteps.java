@@ -24,6 +24,7 @@ import dev.freezeframe.worker.sandbox.SandboxExit;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -189,16 +190,47 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   /**
    * Any thread may call this, before it starts a command of {@code exec} in the sandbox. Blocks.
    */
-  void recordExec() throws IOException {
-    execGuard.admitExec(linkedOutputs::separateFiles);
+  @Override
+  public void recordExec() throws IOException {
+    execGuard.admitExec(this::prepareExec);
+  }
+
+  private void prepareExec() throws IOException {
+    try {
+      workspace.fillAllFiles();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the fetch of the task's files was interrupted");
+    }
+    linkedOutputs.separateFiles();
   }
 
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
-    Termination termination = applyFullDisk(applyBrokenDisk(checkTermination(reported)));
+    Optional<IOException> fillFailure = findRecorder().flatMap(AccessRecorder::findFillFailure);
+    Termination checked = checkTermination(reported);
+    Termination termination =
+        applyFullDisk(
+            applyBrokenDisk(
+                fillFailure.map(failure -> describeFillFailure(checked, failure)).orElse(checked)));
+    if ((Terminations.isSuccess(reported) || reported.getCause() == Termination.Cause.EXIT_CODE)
+        && findRecorder().filter(AccessRecorder::hasBypassedMissingFiles).isPresent()) {
+      storage.recordFilterRefusal();
+    }
     return findRecorder()
         .map(recorder -> Terminations.applyInterference(termination, recorder))
         .orElse(termination);
+  }
+
+  /** The worker is at fault unless the holders of the file are. */
+  private static Termination describeFillFailure(Termination termination, IOException failure) {
+    return termination.toBuilder()
+        .setCause(Termination.Cause.LOST)
+        .setMessage(String.valueOf(failure.getMessage()))
+        .setWorkerFailed(
+            !(failure.getCause() instanceof BlobUnavailableException
+                || failure.getCause() instanceof RpcException))
+        .build();
   }
 
   /** A failure that leaves nothing to save would not otherwise reveal that the disk has failed. */

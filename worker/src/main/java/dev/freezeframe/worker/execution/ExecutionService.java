@@ -108,9 +108,10 @@ public final class ExecutionService implements AttemptPorts.Factory {
       return entry.execution().recordExec();
     }
     // The files of an attempt that has just succeeded can be those of the store.
-    if (failedSandboxes.findSandbox(attempt).isEmpty()) {
-      throw new IOException("the task's sandbox has just been deleted");
-    }
+    failedSandboxes
+        .findFiles(attempt)
+        .orElseThrow(() -> new IOException("the task's sandbox has just been deleted"))
+        .recordExec();
     return () -> {};
   }
 

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.worker.sandbox.Sandbox;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,6 +37,9 @@ final class FailedSandboxes {
 
     long measureBytes();
 
+    /** Prepares the files for a command of {@code exec}. */
+    void recordExec() throws IOException;
+
     /** Returns whether the attempt is known to be superseded, or its run to be deleted. */
     boolean isObsolete() throws InterruptedException;
 
@@ -51,6 +55,9 @@ final class FailedSandboxes {
     OptionalLong sizeBytes = OptionalLong.empty();
 
     volatile boolean wasUsed;
+
+    /** Empty until the attempt has been destroyed. */
+    volatile Optional<AttemptFiles> files = Optional.empty();
 
     Entry(Sandbox sandbox) {
       this.sandbox = sandbox;
@@ -83,6 +90,11 @@ final class FailedSandboxes {
     return Optional.of(entry.sandbox);
   }
 
+  /** Returns the files of a kept sandbox whose attempt has been destroyed. */
+  Optional<AttemptFiles> findFiles(AttemptId attempt) {
+    return findEntry(attempt).flatMap(entry -> entry.files);
+  }
+
   /** Exempts the sandbox of {@code attempt} from the limits until the result has been run. */
   synchronized Runnable holdSandbox(AttemptId attempt) {
     attemptsInUse.add(attempt);
@@ -98,6 +110,7 @@ final class FailedSandboxes {
     Optional<Entry> entry = findEntry(attempt);
     try {
       if (entry.isPresent()) {
+        entry.get().files = Optional.of(files);
         files.releaseReservations();
         awaitEviction(attempt, entry.get(), files);
       }

@@ -54,6 +54,7 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
   private final InputMemory inputMemory = new InputMemory(Runtime.getRuntime().maxMemory() / 3);
   private final LayerIndex layerIndex = new LayerIndex();
   private final DigestCache digests = new DigestCache();
+  private volatile boolean isFilterRefused;
 
   /** Opens the store below {@code dataDirectory}. */
   public WorkerStorage(
@@ -200,6 +201,15 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
   /** Returns whether the disk lacks the space or the inodes for an attempt to start. */
   public boolean isDiskFull() {
     return diskMonitor.measureFreeBytes() < DiskMonitor.MIN_START_BYTES;
+  }
+
+  /** Returns whether a task has run without the seccomp filter that its placeholders needed. */
+  boolean isFilterRefused() {
+    return isFilterRefused;
+  }
+
+  void recordFilterRefusal() {
+    isFilterRefused = true;
   }
 
   DiskMonitor getDiskMonitor() {

@@ -43,7 +43,7 @@ final class Workspace {
   private final SandboxCapabilities capabilities;
   private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
   private volatile Optional<PrivateDirectory> privateDirectory = Optional.empty();
-  private Optional<RootMounts> roots = Optional.empty();
+  private volatile Optional<RootMounts> roots = Optional.empty();
   private Optional<AccessRecorder> recorder = Optional.empty();
   private TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
 
@@ -72,7 +72,10 @@ final class Workspace {
       directories.addAll(PrivateDirectory.listOutputParents(privateOutputs));
     } else if (capabilities.overlays()) {
       roots = Optional.of(new RootMounts(attempt, specification, storage));
-      directories.addAll(roots.orElseThrow().acquireLayers());
+      directories.addAll(
+          roots
+              .orElseThrow()
+              .acquireLayers(!specification.getUnobserved() && !storage.isFilterRefused()));
     } else {
       throw new InvalidTreeException(
           "a Ninja build needs overlay mounts in a mount namespace, which this worker's machine does not permit");
@@ -270,6 +273,13 @@ final class Workspace {
             .collectPartialObservations(
                 roots.get().createScope(specification), storage.getDigests())
         : List.of();
+  }
+
+  /** See {@link RootMounts#fillAllFiles}. */
+  void fillAllFiles() throws IOException, InterruptedException {
+    if (roots.isPresent()) {
+      roots.get().fillAllFiles();
+    }
   }
 
   /** Returns the root of the borrowed tree. Thread-safe. */

@@ -69,6 +69,9 @@ public final class AccessRecorder implements SystemCallHandler {
   private volatile Optional<String> hiddenRead = Optional.empty();
   private volatile TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
   private volatile Optional<AllocationObserver> allocations = Optional.empty();
+  private volatile Optional<AccessFiller> filler = Optional.empty();
+  private volatile Optional<IOException> fillFailure = Optional.empty();
+  private volatile boolean hasFilter;
 
   /** The kernel permits only one seccomp listener for a process. */
   private boolean hasRequestedListener;
@@ -124,6 +127,23 @@ public final class AccessRecorder implements SystemCallHandler {
     return hiddenRead;
   }
 
+  /** Must precede the launch of a task that has some. */
+  public void setMissingFiles(MissingFiles files) {
+    filler =
+        Optional.of(
+            new AccessFiller(files, path -> !mayHaveCreatedLink && rootPaths.containsPath(path)));
+  }
+
+  /** Returns why a call was refused because its file could not be fetched. */
+  public Optional<IOException> findFillFailure() {
+    return fillFailure;
+  }
+
+  /** Returns whether the task has run without the filter, and so may have read a missing file. */
+  public boolean hasBypassedMissingFiles() {
+    return filler.isPresent() && !hasFilter;
+  }
+
   @Override
   public SeccompFilter getFilter() {
     return recordsReads ? ObservedCall.FILTER : ObservedCall.RENAME_FILTER;
@@ -133,6 +153,7 @@ public final class AccessRecorder implements SystemCallHandler {
   public void handleCalls(SeccompListener listener) {
     recordingLock.lock();
     try {
+      hasFilter = true;
       var interruptions = new InterruptedCalls(listener, this::findInterruptionCause);
       incompletenessReason = recordsReads ? Optional.empty() : Optional.of("they are not recorded");
       while (listener.receiveCall()) {
@@ -218,6 +239,7 @@ public final class AccessRecorder implements SystemCallHandler {
     try {
 
       return hasRequestedListener
+          || hasBypassedMissingFiles()
           || copyUp.hasDamagedDirectory()
           // Without the filter, a workflow task gets private copies of its inputs.
           || (rootPaths.getRoots().isEmpty() && copyUp.findDetachedPath().isPresent())
@@ -267,8 +289,13 @@ public final class AccessRecorder implements SystemCallHandler {
       if (!refused) {
         inspectCall(listener);
       }
+    } catch (MissingFiles.FillException e) {
+      fillFailure = Optional.of(e);
+      refused = true;
     } catch (IOException | RuntimeException e) {
       failure = Optional.of(String.valueOf(e.getMessage()));
+      // A server that the task connects to cannot see its mounts.
+      refused = listener.getNumber() != ObservedCall.CONNECT.getNumber() && !tryFillAllFiles();
     }
     if (!(refused ? listener.refuseCall() : listener.continueCall())) {
       // An interrupted call has not executed. If it is restarted, it arrives again.
@@ -282,6 +309,30 @@ public final class AccessRecorder implements SystemCallHandler {
     if (failure.isPresent() && incompletenessReason.isEmpty()) {
       incompletenessReason = failure;
     }
+  }
+
+  /** Precedes a call that can reach any file. */
+  private boolean tryFillAllFiles() {
+    try {
+      if (filler.isPresent()) {
+        filler.get().files().fillAllFiles();
+      }
+      return true;
+    } catch (MissingFiles.FillException e) {
+      fillFailure = Optional.of(e);
+      return false;
+    }
+  }
+
+  /** Returns the accesses of the call once their files have their content. */
+  private List<FileAccess> decodeCall(ObservedCall call, CallArguments callArguments)
+      throws IOException {
+    List<FileAccess> decoded;
+    // A program that was missing has not yet shown its interpreter.
+    do {
+      decoded = CallDecoder.decodeCall(call, callArguments);
+    } while (filler.isPresent() && filler.get().fillFiles(call, decoded, callArguments.root()));
+    return decoded;
   }
 
   /** Of the observed calls, only {@code connect} and the open of a FIFO wait for a signal. */
@@ -360,7 +411,7 @@ public final class AccessRecorder implements SystemCallHandler {
     if (accesses.size() >= MAX_ACCESS_COUNT) {
       throw new UnobservableException("it makes over " + MAX_ACCESS_COUNT + " distinct accesses");
     }
-    for (FileAccess decoded : CallDecoder.decodeCall(call, arguments)) {
+    for (FileAccess decoded : decodeCall(call, arguments)) {
       FileAccess access = existenceTests.classifyAccess(decoded, listener.getThreadId());
       if (accesses.putIfAbsent(access, FileAccess.Lookup.SKIPPED) == null) {
         purity.inspectAccess(access, arguments.root());
@@ -379,7 +430,7 @@ public final class AccessRecorder implements SystemCallHandler {
 
   private void prepareRename(ObservedCall call, CallArguments callArguments, int threadId) {
     try {
-      for (FileAccess access : CallDecoder.decodeCall(call, callArguments)) {
+      for (FileAccess access : decodeCall(call, callArguments)) {
         if (access.operation() == Operation.READ_TREE && !copyUp.hasDamagedDirectory()) {
           copyUp.prepareRename(access.path(), callArguments.root(), threadId);
         }

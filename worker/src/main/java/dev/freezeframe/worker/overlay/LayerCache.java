@@ -316,6 +316,7 @@ public final class LayerCache {
                             part.equals(layer.directory)
                                 || part.equals(layer.getWhiteoutDirectory()))
                     .toList(),
+                complete.placeholders(),
                 written.digests(),
                 written.writeStartNanos(),
                 run);

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class LayerFingerprint {
 
   private final List<Path> directories;
   private final long expectedHash;
+  private final List<Placeholders> placeholders;
 
   /** Guards the fields below. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -45,12 +47,14 @@ final class LayerFingerprint {
    */
   LayerFingerprint(
       List<Path> directories,
+      List<Placeholders> placeholders,
       Map<Path, Digest> writtenDigests,
       long writeStartNanos,
       Optional<String> run)
       throws IOException, InterruptedException {
     run.ifPresent(checkedRuns::add);
     this.directories = directories;
+    this.placeholders = placeholders;
     this.expectedHash = computeHash(directories, writtenDigests);
     this.nextCheckNanos = computeNextCheckNanos(writeStartNanos);
   }
@@ -73,7 +77,9 @@ final class LayerFingerprint {
 
   private boolean hasExpectedHash() throws InterruptedException {
     try {
-      return computeHash(directories, Map.of()) == expectedHash;
+      Map<Path, Digest> unfilled = new HashMap<>();
+      placeholders.forEach(files -> unfilled.putAll(files.listDigests()));
+      return computeHash(directories, unfilled) == expectedHash;
     } catch (IOException _) {
       return false;
     }

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.overlay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -80,16 +83,24 @@ final class LayerWriter {
     List<RemoteTree> trees = changes.listEntries();
     LayerEntries entries = new LayerEntries();
     var writeStartNanos = new AtomicLong();
+    List<RemoteTree> deferredFiles = new ArrayList<>();
     try (Reservation reservation = store.createReservation()) {
       reservation.readBlobs(
           () -> {
-            fetcher.fetchTrees(trees, reservation);
+            deferredFiles.addAll(fetchEntries(directory, trees, entries, reservation));
             writeStartNanos.set(System.nanoTime());
-            for (RemoteTree tree : trees) {
-              entries.addTree(tree.entry(), store);
-            }
-            writeEntries(directory, entries);
+            writeEntries(
+                directory,
+                entries,
+                deferredFiles.stream()
+                    .map(file -> file.entry().getPath())
+                    .collect(Collectors.toSet()));
           });
+    }
+    var placeholders =
+        new Placeholders(directory, store, fetcher, entries.getDirectoriesAndSymbolicLinks());
+    for (RemoteTree file : deferredFiles) {
+      placeholders.addFile(file);
     }
     Map<Path, Integer> restrictedModes =
         RestrictedDirectories.moveModes(
@@ -106,7 +117,8 @@ final class LayerWriter {
             entries.listHardLinks(),
             entries.getNewestTimeNanos(),
             listLargeFileDigests(directory, entries),
-            entries.listLinkNames());
+            entries.listLinkNames(),
+            List.of(placeholders));
     return new WrittenLayer(layer, listDigests(directory, entries), writeStartNanos.get());
   }
 
@@ -145,6 +157,33 @@ final class LayerWriter {
       // layer.
       return Optional.empty();
     }
+  }
+
+  /**
+   * Adds {@code trees} to {@code entries}, and returns the files that it leaves to {@link
+   * Placeholders}.
+   */
+  private List<RemoteTree> fetchEntries(
+      Path layer, List<RemoteTree> trees, LayerEntries entries, Reservation reservation)
+      throws IOException, InterruptedException {
+    fetcher.fetchListings(trees, Long.MAX_VALUE, reservation);
+    List<RemoteTree> files = new ArrayList<>();
+    for (RemoteTree tree : trees) {
+      entries.addTree(tree.entry(), store);
+      for (FileEntry file : entries.getFiles().subList(files.size(), entries.getFiles().size())) {
+        files.add(new RemoteTree(file, tree.holders()));
+      }
+    }
+    Set<Path> uniquePaths = listDigests(layer, entries).keySet();
+    Map<Boolean, List<RemoteTree>> filesByDeferral =
+        files.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    file ->
+                        Placeholders.canDefer(file.entry())
+                            && uniquePaths.contains(layer.resolve(file.entry().getPath()))));
+    fetcher.fetchTrees(requireNonNull(filesByDeferral.get(false)), reservation);
+    return requireNonNull(filesByDeferral.get(true));
   }
 
   /** Omits a path that has several entries, of which any may have been written last. */
@@ -215,7 +254,7 @@ final class LayerWriter {
     }
   }
 
-  private void writeEntries(Path layer, LayerEntries entries)
+  private void writeEntries(Path layer, LayerEntries entries, Set<String> deferredPaths)
       throws IOException, InterruptedException {
     TreeWriter writer = new TreeWriter(layer);
     List<FileEntry> unpackedFiles = new ArrayList<>();
@@ -223,6 +262,8 @@ final class LayerWriter {
     for (FileEntry file : entries.getFiles()) {
       if (file.hasPacked()) {
         packedFiles.add(file);
+      } else if (deferredPaths.contains(file.getPath())) {
+        Placeholders.createFile(layer, writer, file);
       } else {
         writer.createParents(file.getPath());
         unpackedFiles.add(file);

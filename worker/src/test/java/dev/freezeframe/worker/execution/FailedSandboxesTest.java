@@ -99,6 +99,9 @@ class FailedSandboxesTest {
     public void releaseReservations() {}
 
     @Override
+    public void recordExec() {}
+
+    @Override
     public long measureBytes() {
       return sizeBytes;
     }
