@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the keys of one task. */
 final class TaskReader {
   private static final String TASK_KEYS =
-      "run, inputs, outputs, needs, sends_to, env, host_paths, timeout, retries, cache, resources or estimated_duration";
+      "run, inputs, outputs, needs, sends_to, env, host_paths, timeout, retries, cache, speculate, resources or estimated_duration";
 
   private final FieldReader reader;
   private final Set<String> taskIds;
@@ -39,6 +39,8 @@ final class TaskReader {
         case "estimated_duration" -> readMs(field).ifPresent(plan::setEstimatedDurationMs);
         case "retries" -> readOptional(field, Quantities::parseCount).ifPresent(plan::setRetries);
         case "cache" -> readOptional(field, TaskReader::parseBoolean).ifPresent(plan::setCacheable);
+        case "speculate" ->
+            readOptional(field, TaskReader::parseBoolean).ifPresent(plan::setSpeculate);
         case "resources" -> plan.setRequirements(readRequirements(field));
         case "inputs", "needs", "sends_to" -> {}
         default -> throw reader.createUnknownKeyError(field, TASK_KEYS);
