@@ -240,6 +240,10 @@ final class SimulatedAttempt implements TaskExecution {
             });
   }
 
+  boolean isDuplicate() {
+    return TaskStates.isDuplicate(simulation.state.getTask(id), id.getNumber());
+  }
+
   boolean canConnectTo(SimulatedAttempt other) {
     return simulation.network.canConnect(worker.getProcess(), other.worker.getProcess());
   }
