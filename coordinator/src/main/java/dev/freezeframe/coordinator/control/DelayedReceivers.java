@@ -238,6 +238,7 @@ final class DelayedReceivers implements StateListener {
     }
     AttemptState last = state.getEarlierList().getLast();
     return last.getSupersessionCause() == AttemptState.SupersessionCause.WORKER_LOST
+        || last.getSupersessionCause() == AttemptState.SupersessionCause.MOVED
         || last.getSupersessionCause() == AttemptState.SupersessionCause.ARTIFACTS_LOST
         || last.getResult().getTermination().getCause() == Termination.Cause.LOST;
   }
