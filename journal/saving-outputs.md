@@ -13,8 +13,28 @@ builds alternated. "Dirtied" is `write_bytes` of the workers and their tasks ove
 | --- | --- | --- | --- |
 | Before | 11.7, 7.7, 8.1 | 5.3, 5.1, 5.3 | 4.1, 4.0, 4.1 |
 | The sender does not hash again, and stripes are hashed as they arrive | 7.2, 7.0, 7.5 | 4.6, 4.4, 4.8 | 4.1, 4.1, 4.2 |
+| Outputs are linked into the store | 6.6, 7.4, 7.0 | 4.4, 4.7, 4.6 | 3.1, 3.1, 3.1 |
+| [Shared inputs](shared-inputs.md) | 7.8, 6.8, 6.9 | 4.5, 4.5, 4.6 | 2.9, 2.8, 2.9 |
 
-The system time is noisy: a page that the VM has not used lately costs up to a third of the data threads' time. The full-size run was not repeated.
+An earlier series gave 9.0, 7.8 and 9.5 before, and 6.1, 9.6 and 8.7 with the first two changes. **So the gain of the link in CPU time is within
+the noise here.** That noise is the kernel's: a page that the VM has not used lately costs up to a third of the data threads' time. The
+gain in written bytes is exact. The full-size run was not repeated.
+
+What remains per GB of output: 2.8 hashes at 0.73 s (producer, replica, 0.45 for fetches and 0.4 for copies of inputs), 1.8 s for TLS and
+TCP at both ends of 1.45 transfers, and about 1.5 s for reading and writing the page cache.
+
+## The link
+
+An earlier link [was removed](bugs/exec-corrupts-saved-copy.md) because `exec` could write to it.
+
+| Option | Outcome |
+| --- | --- |
+| Rename the file into the store | Rejected. A repeated save scans the sandbox again, and `exec` must find the file. |
+| Link, and give the store a new copy before `exec` | Rejected. Other workers of the machine may have linked to the same inode by then. |
+| Link, and give the sandbox a new copy before `exec` | Chosen. Only a debugged task pays for the copy. |
+
+A failed `fsync` of the store now consumes the error of the sandbox's file too, and damage to the store changes both. A repeated save
+could then have stored zeros under a new digest, so it compares the digest with the first one.
 
 ## Hashing while sending
 

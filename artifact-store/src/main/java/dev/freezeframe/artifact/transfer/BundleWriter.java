@@ -20,15 +20,18 @@ import dev.freezeframe.protocol.SavedBundle;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
- * Saves one bundle. Each file is read and hashed once, and copied into the local store from the
- * hashed buffers. A peer gets the stored blobs that it lacks. A failure of the peer is an {@link
- * RpcException}, after which another peer can be tried.
+ * Saves one bundle. Each file is read and hashed once, and enters the local store as a copy of the
+ * hashed buffers or as a link. A peer gets the stored blobs that it lacks. A failure of the peer is
+ * an {@link RpcException}, after which another peer can be tried.
  */
 public final class BundleWriter implements BlobSink, AutoCloseable {
   static final long MIN_OFFERED_BYTES = 128 << 20;
@@ -63,7 +66,11 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
     }
   }
 
-  private Digest addLargeFile(Path file, long sizeBytes) throws IOException {
+  /**
+   * Copies a file that is not small. Unlike {@link #addFile}, it does not notice a failed
+   * write-back, so the caller must know the digest.
+   */
+  public Digest addLargeFile(Path file, long sizeBytes) throws IOException {
     pins.checkSaveMemory(reservation);
     try (FileChannel input = FileChannel.open(file, NOFOLLOW_LINKS);
         PendingFile copy = store.createPendingFile(sizeBytes)) {
@@ -75,6 +82,35 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
       copy.installBlob(digest);
       blobs.add(digest);
       return digest;
+    }
+  }
+
+  /**
+   * Adds a file that is not small as a hard link, and returns nothing if the file system refuses
+   * that. Nothing may write to the file from now on, and no process may have received the error of
+   * a failed write-back of it.
+   */
+  public Optional<Digest> tryLinkFile(Path file, long sizeBytes) throws IOException {
+    pins.checkSaveMemory(reservation);
+    try (TemporaryFile link = store.createTemporaryFile()) {
+      try {
+        Files.createLink(link.path(), file);
+      } catch (FileSystemException _) {
+        return Optional.empty();
+      }
+      MessageDigest hash = Digests.createHash();
+      try (FileChannel input = FileChannel.open(link.path(), NOFOLLOW_LINKS)) {
+        Chunks.processChunks(
+            sizeBytes,
+            Chunks.createReader(input, 0).andThen(hash::update).andThen(createWriteback(link)));
+      }
+      // A later failure is reported to the fsync of the pin, by which time the digest is known.
+      store.getFileAdvisor().checkWriteback(link.path());
+      Digest digest = Digests.createDigest(hash.digest(), sizeBytes);
+      reservation.addBlob(digest);
+      store.installFile(link, digest);
+      blobs.add(digest);
+      return Optional.of(digest);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.ClusterNode;
+import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
@@ -94,6 +95,36 @@ class UnsavedOutputsIT {
     run.waitUntilSucceeded();
     assertThat(probe.listStartedAttempts("consumer")).containsExactly(1, 2);
     assertThat(run.readArtifact("digest")).startsWith(probe.readLines("sha256").getFirst());
+  }
+
+  @Test
+  void execDuringTheSaveDoesNotChangeTheStoredCopy() throws IOException {
+    TestRun run = submitProducer();
+    List<String> peers = executeConsumerWithSuspendedPeers(run);
+    String sha256 = probe.readLines("sha256").getFirst();
+    run.pauseThroughApi();
+
+    CommandResult exec =
+        cluster
+            .getCli()
+            .run(
+                "exec",
+                run.id(),
+                "producer",
+                "--",
+                "sh",
+                "-ec",
+                "stat --format %h output; printf patched | dd of=output conv=notrunc status=none; sha256sum output");
+
+    List<String> lines = exec.expectSuccess().stdout().lines().toList();
+    assertThat(lines.getFirst()).isEqualTo("1");
+    assertThat(blobs.listFiles(sha256))
+        .isNotEmpty()
+        .allSatisfy(copy -> assertThat(copy).hasDigest("SHA-256", sha256));
+    peers.forEach(cluster::resumeNode);
+    run.resumeThroughApi();
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("digest")).isEqualToIgnoringNewLines(lines.getLast());
   }
 
   /** Returns the workers other than the producer's, which stay suspended. */

@@ -24,18 +24,23 @@ public final class DebugService {
   private static final int MAX_OPERATION_COUNT = 32;
 
   private final Function<AttemptId, Optional<Sandbox>> sandboxFinder;
-  private final Function<AttemptId, Runnable> execListener;
+  private final ExecListener execListener;
   private final Function<AttemptId, Runnable> sandboxHolder;
   private final Semaphore operationPermits = new Semaphore(MAX_OPERATION_COUNT);
 
+  /** Prepares the sandbox of an attempt for a command of {@code exec}. */
+  public interface ExecListener {
+    /** Returns the action that follows the command. An exception prevents the command. */
+    Runnable recordExec(AttemptId attempt) throws IOException;
+  }
+
   /**
-   * {@code execListener} runs before each command of {@code exec}, and its result after it. {@code
-   * sandboxHolder} prevents the eviction of a failed attempt's sandbox until its result has been
-   * run.
+   * {@code sandboxHolder} prevents the eviction of a failed attempt's sandbox until its result has
+   * been run.
    */
   public DebugService(
       Function<AttemptId, Optional<Sandbox>> sandboxFinder,
-      Function<AttemptId, Runnable> execListener,
+      ExecListener execListener,
       Function<AttemptId, Runnable> sandboxHolder) {
     this.sandboxHolder = sandboxHolder;
     this.execListener = execListener;
@@ -71,7 +76,12 @@ public final class DebugService {
   private void runSession(ExecRequest request, RpcStream stream)
       throws RpcException, InterruptedException {
     Sandbox sandbox = getSandbox(request.getAttempt());
-    Runnable recordEnd = execListener.apply(request.getAttempt());
+    Runnable recordEnd;
+    try {
+      recordEnd = execListener.recordExec(request.getAttempt());
+    } catch (IOException e) {
+      throw new RpcException(RpcErrorCode.FAILED_PRECONDITION, String.valueOf(e.getMessage()), e);
+    }
     try {
       runOperation(
           () -> {

@@ -189,7 +189,7 @@ final class AttemptExecution implements TaskExecution {
   }
 
   /** Returns the action that records the command's end. Thread-safe. */
-  Runnable recordExec() {
+  Runnable recordExec() throws IOException {
     steps.recordExec();
     openExecCount.incrementAndGet();
     touchedSinceSave = true;

@@ -34,9 +34,12 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The blocking steps of one attempt. {@link AttemptExecution} runs them one at a time. */
 final class AttemptSteps implements FailedSandboxes.AttemptFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AttemptSteps.class);
   private static final Set<Termination.Cause> CAUSES_WITH_OUTPUTS =
       Set.of(
           Termination.Cause.SUCCESS,
@@ -64,6 +67,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private Optional<Sandbox> launchedSandbox = Optional.empty();
   private final Workspace workspace;
   private final OomKillCounter oomKills = new OomKillCounter(Path.of("/proc/vmstat"));
+  private final LinkedOutputs linkedOutputs;
   private boolean isSender;
   private boolean hasFailed;
   private boolean resultDescribesLog;
@@ -90,6 +94,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.workspace =
         new Workspace(attempt, storage, inputSpace, launcher.getCapabilities().overlays());
     this.log = storage.getLogs().createLog(attempt);
+    this.linkedOutputs = new LinkedOutputs(storage.getStore());
     this.listener = listener;
     this.failedSandboxes = failedSandboxes;
     this.isWorkerLeaving = isWorkerLeaving;
@@ -182,8 +187,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     return sandbox;
   }
 
-  /** Any thread may call this, before it starts a command of {@code exec} in the sandbox. */
-  void recordExec() {
+  /**
+   * Any thread may call this, before it starts a command of {@code exec} in the sandbox. Blocks.
+   */
+  void recordExec() throws IOException {
+    linkedOutputs.separateFiles();
     touchedByExec = true;
   }
 
@@ -293,12 +301,22 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     } else if (result.getTermination().getCause() != Termination.Cause.LOST
         && !result.getTermination().getDiskFull()) {
       hasFailed = true;
-      launchedSandbox.ifPresent(sandbox -> failedSandboxes.addSandbox(attempt, sandbox));
+      launchedSandbox.ifPresent(this::keepFailedSandbox);
     }
     // Read last, because exec can also start while the outputs are being saved.
     return touchedByExec
         ? result.toBuilder().setTouchedByExec(true).clearObservations().build()
         : result;
+  }
+
+  /** The save of a success can fail after it has linked some outputs. */
+  private void keepFailedSandbox(Sandbox sandbox) {
+    try {
+      linkedOutputs.separateFiles();
+      failedSandboxes.addSandbox(attempt, sandbox);
+    } catch (IOException e) {
+      LOGGER.warn("cannot keep the sandbox of a failed attempt", e);
+    }
   }
 
   private AttemptResult saveFiles(Termination termination, boolean withOutputs)
@@ -329,17 +347,23 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       if (Terminations.isSuccess(termination)) {
         workspace.checkHiddenReads(specification);
       }
-      AttemptResult result =
+      var saver =
           new ResultSaver(
-                  attempt, storage.getSaver(), log, endpoint.seal(), collector, observations)
-                  .includePartialObservations(partialObservations)
-                  .saveResult(
-                      termination,
-                      new BundleSaver.ReplicaHints(
-                          attempt, specification.getOutputUse(), workspace.estimateOutputBytes()))
-                  .toBuilder()
-                  .addAllUncheckedReadPathIds(listUncheckedReads(termination))
-                  .build();
+              attempt, storage.getSaver(), log, endpoint.seal(), collector, observations);
+      // Without namespaces, other tasks can reach the sandbox. That of a failure is kept for exec.
+      if (launcher.getCapabilities().namespaces() && Terminations.isSuccess(termination)) {
+        saver.linkOutputs(linkedOutputs);
+      }
+      AttemptResult result =
+          saver
+              .includePartialObservations(partialObservations)
+              .saveResult(
+                  termination,
+                  new BundleSaver.ReplicaHints(
+                      attempt, specification.getOutputUse(), workspace.estimateOutputBytes()))
+              .toBuilder()
+              .addAllUncheckedReadPathIds(listUncheckedReads(termination))
+              .build();
       return ResultPurity.addPurity(result, specification, findRecorder(), storage.getStore());
     } catch (IOException | RuntimeException | StackOverflowError e) {
       if (Terminations.isSuccess(termination)) {

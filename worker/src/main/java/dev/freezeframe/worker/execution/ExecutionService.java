@@ -102,9 +102,16 @@ public final class ExecutionService implements AttemptPorts.Factory {
    * Marks the result of {@code attempt} as one that need not follow from its inputs, and returns
    * the action that records the end of the command.
    */
-  public Runnable recordExec(AttemptId attempt) {
+  public Runnable recordExec(AttemptId attempt) throws IOException {
     Entry entry = executions.get(attempt);
-    return entry == null ? () -> {} : entry.execution().recordExec();
+    if (entry != null) {
+      return entry.execution().recordExec();
+    }
+    // The files of an attempt that has just succeeded can be those of the store.
+    if (failedSandboxes.findSandbox(attempt).isEmpty()) {
+      throw new IOException("the task's sandbox has just been deleted");
+    }
+    return () -> {};
   }
 
   /** Keeps the sandbox of {@code attempt}, should it fail or have failed, until the result runs. */

@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Stores the outputs, observations and logs of one terminated attempt. */
 final class ResultSaver {
@@ -42,6 +43,7 @@ final class ResultSaver {
   private final TaskLog log;
   private final AttemptEndpoint.Sealed endpoint;
   private final Optional<OutputCollector> outputs;
+  private Function<BundleWriter, BlobSink> outputSinkFactory = writer -> writer;
   private final Optional<ObservationSet> observations;
   private Optional<ObservationSet> partialObservations = Optional.empty();
 
@@ -103,6 +105,11 @@ final class ResultSaver {
     return this;
   }
 
+  /** Adds the large outputs to the store without a copy. */
+  void linkOutputs(LinkedOutputs links) {
+    outputSinkFactory = links::createSink;
+  }
+
   /** Retries until a success is on two machines, or a failure on at least one. */
   AttemptResult saveResult(Termination termination, BundleSaver.ReplicaHints hints)
       throws IOException, InterruptedException {
@@ -137,7 +144,7 @@ final class ResultSaver {
         .map(ObservationSet::getBlob);
   }
 
-  /** Copies the files into the store, and then tries peers until one has stored them too. */
+  /** Adds the files to the store, and then tries peers until one has stored them too. */
   private AttemptResult saveOnce(
       Termination termination, BundleSaver.ReplicaHints hints, RetryBackoff backoff)
       throws IOException, InterruptedException {
@@ -160,10 +167,10 @@ final class ResultSaver {
   }
 
   /** Also records the digests of the logs in {@code result}. */
-  private Bundle addBlobs(BlobSink sink, AttemptResult.Builder result) throws IOException {
+  private Bundle addBlobs(BundleWriter sink, AttemptResult.Builder result) throws IOException {
     Bundle.Builder bundle = Bundle.newBuilder().setId(Identifiers.toBundleId(attempt));
     if (outputs.isPresent()) {
-      bundle.addAllEntries(outputs.get().collectOutputs(sink));
+      bundle.addAllEntries(outputs.get().collectOutputs(outputSinkFactory.apply(sink)));
       checkOutputListSize(bundle.build());
     }
     Optional<Digest> observationBlob = findObservationBlob();

@@ -23,6 +23,9 @@ public final class Descriptor implements AutoCloseable {
   private static final int FIONREAD = 0x541B;
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final int F_OFD_SETLK = 37;
+  private static final int F_SETSIG = 10;
+  private static final int F_SETLEASE = 1024;
+  private static final int SIGURG = 23;
   private static final int F_WRLCK = 1;
   private static final int F_UNLCK = 2;
   private static final int LOCK_SH = 1;
@@ -218,6 +221,17 @@ public final class Descriptor implements AutoCloseable {
       return SystemCall.PPOLL.invoke(request.address(), 1, arena.allocate(JAVA_LONG, 2).address())
           > 0;
     }
+  }
+
+  /**
+   * Returns whether the kernel confirms that no other descriptor or mapping refers to this file. It
+   * grants a write lease only then.
+   */
+  public boolean isOnlyOpenFile() {
+    // An open during the lease sends a signal, and the default one would end the worker.
+    return SystemCall.FCNTL.tryInvoke(getNumber(), F_SETSIG, SIGURG) == 0
+        && SystemCall.FCNTL.tryInvoke(getNumber(), F_SETLEASE, F_WRLCK) == 0
+        && SystemCall.FCNTL.tryInvoke(getNumber(), F_SETLEASE, F_UNLCK) == 0;
   }
 
   public boolean isOpen() {
