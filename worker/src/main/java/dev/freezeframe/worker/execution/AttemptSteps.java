@@ -57,7 +57,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final ExposedDirectory pythonDirectory;
   private final TaskLog log;
   private final InputSpace.Share inputSpace;
-  private volatile boolean touchedByExec;
+  private final ExecGuard execGuard = new ExecGuard();
   private final TaskExecution.Listener listener;
   private final DiskContention diskContention;
   private final DiskUser diskUser;
@@ -191,8 +191,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
    * Any thread may call this, before it starts a command of {@code exec} in the sandbox. Blocks.
    */
   void recordExec() throws IOException {
-    linkedOutputs.separateFiles();
-    touchedByExec = true;
+    execGuard.admitExec(linkedOutputs::separateFiles);
   }
 
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
@@ -304,7 +303,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       launchedSandbox.ifPresent(this::keepFailedSandbox);
     }
     // Read last, because exec can also start while the outputs are being saved.
-    return touchedByExec
+    return execGuard.hasAdmittedExec()
         ? result.toBuilder().setTouchedByExec(true).clearObservations().build()
         : result;
   }
@@ -420,9 +419,10 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
   @Override
   public void deleteFiles() {
+    execGuard.closeAdmission();
     try {
       // A command of exec can outlive the attempt, so no other attempt may reuse its tree.
-      if (touchedByExec || hasFailed) {
+      if (execGuard.hasAdmittedExec() || hasFailed) {
         workspace.discardFiles();
       } else {
         workspace.releaseFiles();
