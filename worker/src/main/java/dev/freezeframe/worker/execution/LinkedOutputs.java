@@ -36,6 +36,12 @@ final class LinkedOutputs {
   /** Set-user-ID, set-group-ID, and write access for other users. */
   private static final int UNSAFE_MODE_BITS = 06002;
 
+  /** The space beyond its data that a linked file may have for a last block and for metadata. */
+  private static final long BASE_OVERHEAD_BYTES = 64 << 10;
+
+  /** The extent tree grows with the data, so each this many bytes permit one more of overhead. */
+  private static final long DATA_BYTES_PER_OVERHEAD_BYTE = 256;
+
   private final BlobStore store;
 
   /** Damage to the store reaches these files, so each further read is compared with the digest. */
@@ -98,8 +104,15 @@ final class LinkedOutputs {
       return false;
     }
     try (Descriptor descriptor = Descriptor.openFile(file, Descriptor.Access.READ)) {
-      return descriptor.isOnlyOpenFile();
+      return descriptor.isOnlyOpenFile() && !hasPreallocatedBlocks(descriptor);
     }
+  }
+
+  /** A link would keep such blocks, and the store's quota omits those beyond the file's size. */
+  private static boolean hasPreallocatedBlocks(Descriptor file) throws IOException {
+    long dataBytes = file.measureDataBytes();
+    return file.measureAllocatedBytes() - dataBytes
+        > BASE_OVERHEAD_BYTES + dataBytes / DATA_BYTES_PER_OVERHEAD_BYTE;
   }
 
   private void replaceWithCopy(Path file, Digest digest) throws IOException {

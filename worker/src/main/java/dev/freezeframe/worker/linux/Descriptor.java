@@ -33,6 +33,13 @@ public final class Descriptor implements AutoCloseable {
   private static final int LOCK_NB = 4;
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int FALLOC_FL_PUNCH_HOLE = 2;
+  private static final int SEEK_DATA = 3;
+  private static final int SEEK_HOLE = 4;
+  private static final int AT_EMPTY_PATH = 0x1000;
+  private static final int STATX_BLOCKS = 0x400;
+  private static final int STATX_BYTES = 256;
+  private static final int STATX_BLOCKS_OFFSET = 48;
+  private static final int STATX_BLOCK_BYTES = 512;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
@@ -167,6 +174,38 @@ public final class Descriptor implements AutoCloseable {
     return SystemCall.FALLOCATE.tryInvoke(
             getNumber(), FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, offsetBytes, lengthBytes)
         == 0;
+  }
+
+  /** Returns the disk space of this file, including the blocks beyond its size. */
+  public long measureAllocatedBytes() throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
+      SystemCall.STATX.invoke(
+          getNumber(),
+          arena.allocateFrom("").address(),
+          AT_EMPTY_PATH,
+          STATX_BLOCKS,
+          status.address());
+      return STATX_BLOCK_BYTES * status.get(JAVA_LONG, STATX_BLOCKS_OFFSET);
+    }
+  }
+
+  /**
+   * Returns the size of this file without its holes, and moves the file offset. A preallocated
+   * block is a hole unless it has been written or is in the page cache.
+   */
+  public long measureDataBytes() throws ErrnoException {
+    long dataBytes = 0;
+    long endOffset = 0;
+    while (true) {
+      long startOffset = SystemCall.LSEEK.tryInvoke(getNumber(), endOffset, SEEK_DATA);
+      if (startOffset == -ErrnoException.ENXIO) {
+        return dataBytes;
+      }
+      SystemCall.LSEEK.checkResult(startOffset);
+      endOffset = SystemCall.LSEEK.invoke(getNumber(), startOffset, SEEK_HOLE);
+      dataBytes += endOffset - startOffset;
+    }
   }
 
   /** Asks the kernel to start writing the dirty pages among the first {@code lengthBytes}. */

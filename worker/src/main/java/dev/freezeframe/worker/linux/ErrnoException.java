@@ -11,6 +11,7 @@ public final class ErrnoException extends IOException {
   static final int ESRCH = 3;
   static final int EINTR = 4;
   static final int EIO = 5;
+  static final int ENXIO = 6;
   static final int EAGAIN = 11;
   static final int ENOTDIR = 20;
   private static final int EPERM = 1;

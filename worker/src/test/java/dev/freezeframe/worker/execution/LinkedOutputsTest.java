@@ -11,6 +11,7 @@ import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
+import dev.freezeframe.worker.linux.Descriptor;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
@@ -132,10 +133,39 @@ class LinkedOutputsTest {
     Digest digest = saveOutput();
 
     assertThat(store.verifyBlob(digest)).isTrue();
-    Process stat =
-        new ProcessBuilder("stat", "--format=%b", store.getBlobFile(digest).toString()).start();
-    assertThat(512 * Long.parseLong(stat.inputReader(UTF_8).readLine()))
-        .isLessThan(2 * LARGE_BYTES);
+    assertThat(measureAllocatedBytes(store.getBlobFile(digest))).isLessThan(2 * LARGE_BYTES);
+  }
+
+  /** The preallocated range ends beyond the size, at the size, and within the size. */
+  @ParameterizedTest
+  @ValueSource(ints = {LARGE_BYTES, 16 * LARGE_BYTES, 32 * LARGE_BYTES})
+  void theStoreKeepsNoPreallocatedBlocks(int sizeBytes) throws IOException {
+    try (var file = new RandomAccessFile(output.toFile(), "rw");
+        Descriptor descriptor = Descriptor.openFile(output, Descriptor.Access.WRITE)) {
+      file.setLength(sizeBytes);
+      assertThat(descriptor.tryPreallocate(16 * LARGE_BYTES)).isTrue();
+    }
+
+    Digest digest = saveOutput();
+
+    assertThat(store.verifyBlob(digest)).isTrue();
+    assertThat(measureAllocatedBytes(store.getBlobFile(digest))).isLessThan(2 * LARGE_BYTES);
+  }
+
+  @Test
+  void linksASparseOutput() throws IOException {
+    try (var file = new RandomAccessFile(output.toFile(), "rw")) {
+      file.seek(8 * LARGE_BYTES);
+      file.write(Files.readAllBytes(output));
+      file.setLength(16 * LARGE_BYTES);
+    }
+
+    assertThat(isLinked(saveOutput())).isTrue();
+  }
+
+  private static long measureAllocatedBytes(Path file) throws IOException {
+    Process stat = new ProcessBuilder("stat", "--format=%b", file.toString()).start();
+    return 512 * Long.parseLong(stat.inputReader(UTF_8).readLine());
   }
 
   private Digest saveOutput() throws IOException {
