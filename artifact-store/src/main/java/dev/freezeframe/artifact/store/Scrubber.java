@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.Digest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -28,7 +29,7 @@ public final class Scrubber {
   private final BlobStore store;
   private final PinnedBundles pins;
   private final Queue<Digest> unverifiedBlobs = new ArrayDeque<>();
-  private long nextPassNanos = System.nanoTime();
+  private OptionalLong passStartNanos = OptionalLong.empty();
 
   /** Negative while the reads of a large blob are ahead of the rate. */
   private long budgetBytes;
@@ -50,7 +51,7 @@ public final class Scrubber {
 
   void verifyNextCopies(long nowNanos) throws IOException {
     budgetBytes = Math.min(budgetBytes, 0) + STEP_BYTES;
-    if (unverifiedBlobs.isEmpty() && nowNanos - nextPassNanos >= 0) {
+    if (unverifiedBlobs.isEmpty() && isPassDue(nowNanos)) {
       beginPass(nowNanos);
     }
     while (budgetBytes > 0 && !unverifiedBlobs.isEmpty()) {
@@ -62,17 +63,21 @@ public final class Scrubber {
     pins.restoreDamagedPins();
   }
 
+  /** Uses the current size, so that a store which is growing quickly is not read again at once. */
+  private boolean isPassDue(long nowNanos) {
+    long totalBytes = pins.getLogBytes() + store.getSpace().getReferencedBytes();
+    long intervalSeconds =
+        Math.clamp(
+            totalBytes / MEAN_BYTES_PER_SECOND,
+            MIN_PASS_INTERVAL.toSeconds(),
+            MAX_PASS_INTERVAL.toSeconds());
+    return passStartNanos.isEmpty()
+        || nowNanos - passStartNanos.getAsLong() >= TimeUnit.SECONDS.toNanos(intervalSeconds);
+  }
+
   private void beginPass(long nowNanos) throws IOException {
+    passStartNanos = OptionalLong.of(nowNanos);
     unverifiedBlobs.addAll(pins.listLargeBlobs());
-    long totalBytes =
-        pins.getLogBytes() + unverifiedBlobs.stream().mapToLong(Digest::getSizeBytes).sum();
-    nextPassNanos =
-        nowNanos
-            + TimeUnit.SECONDS.toNanos(
-                Math.clamp(
-                    totalBytes / MEAN_BYTES_PER_SECOND,
-                    MIN_PASS_INTERVAL.toSeconds(),
-                    MAX_PASS_INTERVAL.toSeconds()));
     pins.verifyLog();
   }
 }

@@ -45,6 +45,11 @@ public final class StoreSpace {
     return index.getTotalBytes();
   }
 
+  /** Returns the size of the pinned and reserved blobs. */
+  long getReferencedBytes() {
+    return index.getReferencedBytes();
+  }
+
   /** Returns the size of the file system. */
   long getCapacityBytes() {
     return directory.toFile().getTotalSpace();

@@ -18,6 +18,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +125,19 @@ class DamagedCopiesTest {
     scrubStore();
 
     assertThat(listIntactBundles()).containsExactly("intact");
+    assertThat(damageReportCount).hasValue(1);
+  }
+
+  @Test
+  void theIntervalOfTheScrubberGrowsWithBlobsThatArePinnedAfterAPass() throws IOException {
+    var scrubber = new Scrubber(store, pins);
+    scrubber.verifyNextCopies(0);
+    flipBit(store.getBlobFile(pinContent("corrupt", createContent(32 << 20))), 100);
+
+    scrubber.verifyNextCopies(TimeUnit.SECONDS.toNanos(31));
+    assertThat(damageReportCount).hasValue(0);
+
+    scrubber.verifyNextCopies(TimeUnit.SECONDS.toNanos(32));
     assertThat(damageReportCount).hasValue(1);
   }
 
