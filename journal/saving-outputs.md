@@ -68,3 +68,22 @@ queue, so half of them would be compressed. `CompressionPolicy` compares two mea
 A profile of 5,000 trivial tasks had no item above a fifth of the workers' virtual threads: the save took 20%, of which a third was `fsync`, and the
 launch 12%. On a loaded machine a hop in a chain took about 8 ms for two commits, 9 ms for its specification, input and sandbox, and 3 ms for the save.
 Nothing was changed. Halving it needs the specification inside the assignment, and a successor that is assigned in its producer's commit.
+
+## The page cache
+
+CPU seconds for 1 GiB on ext4 with large folios, from a C program on a loaded VM whose pages had been used before, two runs each:
+
+| Writes | Write and sync | Its wall time | Read | Delete |
+| --- | --- | --- | --- | --- |
+| Buffered, 256 KiB, write-back every 16 MiB (the store's) | 0.21, 0.26 | 0.26, 0.30 | 0.05, 0.06 | 0.08, 0.09 |
+| `O_DIRECT`, 256 KiB | 0.33, 0.34 | 1.32, 1.33 | 0.30, 0.27 | 0 |
+| `O_DIRECT`, 1 MiB | 0.13, 0.14 | 0.65, 0.76 | 0.13, 0.12 | 0 |
+
+`O_DIRECT` would save about 0.1 s per GB of a replica that is read once, and block a carrier thread for each write. It was rejected again.
+
+A page that a VM touches for the first time costs far more: clearing pages took 1.6 s in one profile of 3.3 GB and 0.2 s in another. Two changes therefore keep the cache small. **Neither was
+timed**, since this machine has memory to spare and the local runs end before the scrubber's second pass.
+
+- A producer drops an output whose only consumer has the replica. That is about half of the nightly's bytes.
+- The scrubber's interval followed the store's size at the previous pass, which is zero on a new worker. So each worker read all its pinned blobs again from second 32 of a build, at 32 MiB/s.
+  The interval now follows the current size.

@@ -148,6 +148,24 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
     return pinBundle(bundle).toBuilder().addHolders(replica.awaitReceipt()).build();
   }
 
+  /** Frees the page cache of the large blobs, which a pin has written. */
+  public void dropCachedPages() {
+    for (Digest digest : blobs) {
+      if (!BlobStore.isSmall(digest.getSizeBytes())) {
+        try {
+          store
+              .getFileAdvisor()
+              .applyAdvice(
+                  store.getBlobFile(digest),
+                  digest.getSizeBytes(),
+                  FileAdvisor.Advice.WRITE_BACK_AND_DROP);
+        } catch (IOException _) {
+          // The next read or audit reports a missing file.
+        }
+      }
+    }
+  }
+
   @Override
   public void close() {
     reservation.close();

@@ -98,15 +98,26 @@ final class BundleSaver {
     RpcException failure =
         new RpcException(RpcErrorCode.UNAVAILABLE, "no worker on a second machine is available");
     Duration timeout = StorageClient.computeStallTimeout(writer.getTotalBytes(), stallCount);
+    Optional<WorkerAddress> consumer = findConsumerWithSpace(hints);
+    List<WorkerAddress> rankedPeers =
+        consumer.isPresent()
+            ? client.sortByHealth(peers)
+            : selector.rankPeers(peers, hints.estimatedBytes());
     List<WorkerAddress> candidates =
-        Stream.concat(rankCandidates(hints).stream(), listSparePeers().stream())
+        Stream.of(consumer.stream().toList(), rankedPeers, listSparePeers())
+            .flatMap(List::stream)
             .distinct()
             .toList();
     for (WorkerAddress peer : candidates) {
       // Only one upload may be abandoned, because this worker may be the slow end.
       boolean mayAbandon = peer.equals(candidates.getFirst()) && hasAlternative(candidates);
       try {
-        return saveOnPeer(writer, bundle, peer, hints, mayAbandon, timeout);
+        SavedBundle saved = saveOnPeer(writer, bundle, peer, hints, mayAbandon, timeout);
+        if (consumer.equals(Optional.of(peer))) {
+          // The only reader has its own copy, and these pages would displace useful ones.
+          writer.dropCachedPages();
+        }
+        return saved;
       } catch (RpcException e) {
         logFailure(peer, e);
         if (failure.getCode() != RpcErrorCode.TIMEOUT) {
@@ -180,19 +191,16 @@ final class BundleSaver {
         .log("cannot store a replica: {}", failure.getMessage());
   }
 
-  private List<WorkerAddress> rankCandidates(ReplicaHints hints) throws InterruptedException {
+  private Optional<WorkerAddress> findConsumerWithSpace(ReplicaHints hints)
+      throws InterruptedException {
     long sizeBytes = hints.estimatedBytes();
-    if (hints.outputUse() == OutputUse.OUTPUT_USE_JOINED
-        && sizeBytes >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES) {
-      earlyConnectionExpiryNanos = System.nanoTime() + EARLY_CONNECTION_DURATION.toNanos();
-      Optional<WorkerAddress> consumer = locateConsumer(hints.attempt());
-      if (consumer.isPresent() && selector.canStoreReplica(consumer.get(), sizeBytes)) {
-        return Stream.concat(consumer.stream(), client.sortByHealth(peers).stream())
-            .distinct()
-            .toList();
-      }
+    if (hints.outputUse() != OutputUse.OUTPUT_USE_JOINED
+        || sizeBytes < ReplicaSelector.MIN_LARGE_UPLOAD_BYTES) {
+      return Optional.empty();
     }
-    return selector.rankPeers(peers, sizeBytes);
+    earlyConnectionExpiryNanos = System.nanoTime() + EARLY_CONNECTION_DURATION.toNanos();
+    return locateConsumer(hints.attempt())
+        .filter(consumer -> selector.canStoreReplica(consumer, sizeBytes));
   }
 
   /** Returns the planned worker of the attempt's consumer, if that is on another machine. */

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.store.BlobStore;
+import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.transfer.BlobFetcher;
 import dev.freezeframe.artifact.transfer.BundleWriter;
+import dev.freezeframe.artifact.transfer.ReplicaSelector;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.artifact.transfer.StorageServer;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.OutputUse;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -22,6 +26,7 @@ import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.netty.NettyTransport;
 import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcMethod;
 import dev.freezeframe.transport.rpc.Transport;
 import dev.freezeframe.transport.tls.CertificateAuthority;
 import java.io.Closeable;
@@ -32,13 +37,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BundleSaverTest {
   private final CertificateAuthority authority = CertificateAuthority.create("test");
   private final List<Closeable> resources = new ArrayList<>();
+  private final List<Path> droppedFiles = new CopyOnWriteArrayList<>();
 
   @TempDir Path directory;
 
@@ -62,20 +71,7 @@ class BundleSaverTest {
     Node brokenPeer = startWorker("broken");
     Node spare = startWorker("spare");
     LocalFiles.deleteRecursively(directory.resolve("broken"));
-    Transport coordinator = createTransport(NodeIdentity.ofCoordinator("coordinator"));
-    coordinator
-        .getRpcServer()
-        .registerMethod(
-            StorageMethods.SAMPLE_PEERS,
-            (_, _) -> WorkerAddressList.newBuilder().addWorkers(spare.address()).build());
-    var leader = new LeaderClient(producer.transport().getRpcClient());
-    resources.add(leader::close);
-    leader.setLeader(
-        new NodeAddress(
-            NodeIdentity.ofCoordinator("coordinator"), "127.0.0.1", listenOnLoopback(coordinator)));
-    var saver =
-        new BundleSaver(
-            producer.store(), producer.pins(), producer.client(), leader, producer.address());
+    BundleSaver saver = createSaver(producer, StorageMethods.SAMPLE_PEERS, spare);
     saver.setPeers(List.of(brokenPeer.address()));
     var hints =
         new BundleSaver.ReplicaHints(AttemptId.getDefaultInstance(), OutputUse.OUTPUT_USE_FINAL, 0);
@@ -95,6 +91,48 @@ class BundleSaverTest {
     assertThat(spare.pins().listBlobs("bundle")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"OUTPUT_USE_JOINED", "OUTPUT_USE_INTERMEDIATE"})
+  void dropsThePagesOfAnOutputOnlyIfItsConsumerHasTheReplica(OutputUse use) throws Exception {
+    Node producer = startWorker("producer");
+    BundleSaver saver =
+        createSaver(producer, StorageMethods.LOCATE_CONSUMER, startWorker("consumer"));
+    saver.setPeers(List.of(startWorker("peer").address()));
+    var hints =
+        new BundleSaver.ReplicaHints(
+            AttemptId.getDefaultInstance(), use, ReplicaSelector.MIN_LARGE_UPLOAD_BYTES);
+
+    try (BundleWriter writer = saver.createWriter()) {
+      Digest digest = writer.addContent(ByteString.copyFrom(new byte[100_000]));
+      saver.saveReplicated(
+          writer, Bundle.newBuilder().setId("bundle").addBlobs(digest).build(), hints, 0);
+
+      assertThat(droppedFiles)
+          .isEqualTo(
+              use == OutputUse.OUTPUT_USE_JOINED
+                  ? List.of(producer.store().getBlobFile(digest))
+                  : List.of());
+    }
+  }
+
+  /** The leader of the result answers {@code method} with {@code namedWorker}. */
+  private <Q extends MessageLite> BundleSaver createSaver(
+      Node producer, RpcMethod<Q, WorkerAddressList> method, Node namedWorker) throws IOException {
+    Transport coordinator = createTransport(NodeIdentity.ofCoordinator("coordinator"));
+    coordinator
+        .getRpcServer()
+        .registerMethod(
+            method,
+            (_, _) -> WorkerAddressList.newBuilder().addWorkers(namedWorker.address()).build());
+    var leader = new LeaderClient(producer.transport().getRpcClient());
+    resources.add(leader::close);
+    leader.setLeader(
+        new NodeAddress(
+            NodeIdentity.ofCoordinator("coordinator"), "127.0.0.1", listenOnLoopback(coordinator)));
+    return new BundleSaver(
+        producer.store(), producer.pins(), producer.client(), leader, producer.address());
+  }
+
   private Node startWorker(String id) throws IOException {
     Transport transport = createTransport(NodeIdentity.ofWorker(id));
     WorkerAddress address =
@@ -104,7 +142,15 @@ class BundleSaverTest {
             .setHost("127.0.0.1")
             .setPort(listenOnLoopback(transport))
             .build();
-    BlobStore store = BlobStore.open(directory.resolve(id), Long.MAX_VALUE / 2);
+    BlobStore store =
+        BlobStore.open(
+            directory.resolve(id),
+            Long.MAX_VALUE / 2,
+            (file, _, advice) -> {
+              if (advice == FileAdvisor.Advice.WRITE_BACK_AND_DROP) {
+                droppedFiles.add(file);
+              }
+            });
     var pins = new PinnedBundles(store, Incarnation.newBuilder().setWorker(id).build(), () -> {});
     resources.add(pins);
     var client = new StorageClient(transport.getRpcClient());
