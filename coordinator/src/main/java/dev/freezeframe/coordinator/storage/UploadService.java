@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.artifact.store.ParallelTasks;
@@ -37,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +50,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Streams uploads to two machines. The upload ID names the content and its holders, so an upload
@@ -62,6 +66,9 @@ final class UploadService implements SourceUploads {
   private static final Duration PLACEMENT_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration PLACEMENT_RETRY_DELAY = Duration.ofMillis(100);
+
+  /** A smaller upload takes little longer than the query of two more workers. */
+  private static final long MIN_AVOIDED_UPLOAD_BYTES = 16 << 20;
 
   /** Bounds the time of a plan in a large cluster whose disks are all nearly full. */
   private static final int MAX_DEFERRED_WORKERS = 32;
@@ -91,7 +98,7 @@ final class UploadService implements SourceUploads {
             RendezvousOrder.createComparator(placementKey),
             worker -> {
               List<Digest> blobs = client.findMissing(worker, digests);
-              long sizeBytes = blobs.stream().mapToLong(Digest::getSizeBytes).sum();
+              long sizeBytes = sumSizes(blobs);
               if (deferredWorkers.size() < MAX_DEFERRED_WORKERS
                   && !client.hasSpace(worker, sizeBytes)
                   && deferredWorkers.add(worker)) {
@@ -99,10 +106,61 @@ final class UploadService implements SourceUploads {
               }
               return blobs;
             });
+    preferEarlierHolder(placementKey, digests, missing);
     return UploadPlan.newBuilder()
         .addAllWorkers(missing.keySet().stream().map(WorkerAddress::getWorker).toList())
         .addAllMissing(missing.values().stream().flatMap(List::stream).distinct().toList())
         .build();
+  }
+
+  /**
+   * A new worker can take the rank of one that has most of the blobs. If one of the two workers in
+   * {@code missing} lacks much more than the other, this asks the next ones, and replaces it by one
+   * that lacks much less.
+   */
+  private void preferEarlierHolder(
+      String placementKey, List<Digest> digests, Map<WorkerAddress, List<Digest>> missing)
+      throws InterruptedException {
+    Map<WorkerAddress, List<Digest>> answers = new HashMap<>(missing);
+    Function<WorkerAddress, Long> missingBytes =
+        worker -> sumSizes(requireNonNull(answers.get(worker)));
+    List<WorkerAddress> chosen =
+        missing.keySet().stream().sorted(Comparator.comparing(missingBytes)).toList();
+    long maxMissingBytes = missingBytes.apply(chosen.getLast()) - MIN_AVOIDED_UPLOAD_BYTES;
+    if (missingBytes.apply(chosen.getFirst()) > maxMissingBytes) {
+      return;
+    }
+    List<WorkerAddress> next =
+        RepairPlanner.listTargets(Futures.await(coordinator.getCluster())).stream()
+            .filter(
+                worker ->
+                    !missing.containsKey(worker)
+                        && !worker.getMachine().equals(chosen.getFirst().getMachine())
+                        && !client.isSuspect(worker))
+            .sorted(RendezvousOrder.createComparator(placementKey))
+            .limit(2)
+            .toList();
+    answers.putAll(
+        callConcurrently(
+            next,
+            worker -> {
+              List<Digest> blobs = client.findMissing(worker, digests);
+              return client.hasSpace(worker, sumSizes(blobs)) ? blobs : digests;
+            },
+            _ -> {}));
+    next.stream()
+        .filter(
+            worker -> answers.containsKey(worker) && missingBytes.apply(worker) <= maxMissingBytes)
+        .findFirst()
+        .ifPresent(
+            worker -> {
+              missing.remove(chosen.getLast());
+              missing.put(worker, requireNonNull(answers.get(worker)));
+            });
+  }
+
+  private static long sumSizes(List<Digest> blobs) {
+    return blobs.stream().mapToLong(Digest::getSizeBytes).sum();
   }
 
   /**
