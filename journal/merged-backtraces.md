@@ -29,6 +29,27 @@ So the target is missed by 23 times on 8 CPUs, and the start of gdb stands in th
 A farm has one live task for each CPU, so there the time should be that of one task's processes. For one machine, the next step is one gdb or `eu-stack` for each worker and
 program, which loads the symbols once.
 
+## eu-stack and fingerprints
+
+The same 2,000 tasks on the same 8 vCPUs, with a load of 50 to 100 on the others. The variants were not alternated, since they differ by factors of eight and more.
+
+| Variant | Seconds |
+| --- | --- |
+| One gdb for each process | 114 |
+| One `eu-stack` for each process | 12.1 to 16.1, seven runs |
+| `eu-stack` once for each fingerprint and worker (chosen) | 1.29 to 1.63, three runs |
+
+`eu-stack` takes 15 ms by itself, of which 10 go to symbols and to loading the debuginfod client. With the join of the sandbox it took 19 ms, and the worker 34 ms more.
+No tool that starts once for each process fits into the 20 ms that the target leaves.
+
+A fingerprint hashes every word of the stack that points into code, as a build ID and an offset. Stale return addresses can only make equal stacks look different, which costs
+a run of the tool. It needs neither a handover nor a new process, so most tasks get no SIGSTOP either. It is limited to one thread on the initial stack, because only there does
+the mapping bound the frames. The measured tasks are its best case: a compiler that computes has a stack of its own, and only its shell and driver are shared.
+
+Not built: unwinding in the worker through libdw, whose crash on a damaged file would take every task with it; and one gdb for each worker, which cannot follow the tasks' mount namespaces without a sysroot for each.
+
+`jstack` needs a JVM that executes, so Java frames come from `jhsdb`, which reads a stopped one.
+
 ## A wrong guess
 
 Stacks merge by function names and not by program, so that 2,000 different test programs that hang in one library call form one branch. In the measurement

@@ -183,7 +183,7 @@ declare global {
       pid: number;
       command: string;
       error: string | null;
-      threads: { id: number; name: string; frames: string[] }[];
+      threads: { id: number; name: string; frames: string[]; runtime_frames?: string[] }[];
     }[];
   }
   interface MergedBacktrace {

@@ -190,8 +190,11 @@ export class TaskPanel {
     const lines = processes.flatMap(({ pid, command, error, threads }) => [
       `Process ${pid}: ${command}`,
       ...(error === null ? [] : [`  ${error}`]),
-      ...threads.flatMap(({ id, name, frames }) => [
+      ...threads.flatMap(({ id, name, frames, runtime_frames }) => [
         `  Thread ${id} (${name})`,
+        ...(runtime_frames
+          ? [...runtime_frames.map((frame) => `    ${frame}`), "   Native frames:"]
+          : []),
         ...frames.map((frame) => `    ${frame}`),
       ]),
     ]);

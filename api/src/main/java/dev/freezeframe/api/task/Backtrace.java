@@ -1,5 +1,6 @@
 package dev.freezeframe.api.task;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ public record Backtrace(String task, int attempt, List<ProcessBacktrace> process
    *
    * @param id the thread ID that the task sees
    * @param frames the lines that gdb prints, innermost first
+   * @param runtimeFrames its Python or Java frames, in the same format
    */
-  public record ThreadBacktrace(int id, String name, List<String> frames) {}
+  public record ThreadBacktrace(
+      int id,
+      String name,
+      List<String> frames,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> runtimeFrames) {}
 }

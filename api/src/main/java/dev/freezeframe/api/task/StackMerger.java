@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Builds a {@link MergedBacktrace}. The result does not depend on the order of the calls. */
 public final class StackMerger {
@@ -89,13 +90,21 @@ public final class StackMerger {
 
   private static List<String> listFunctions(Backtrace.ThreadBacktrace thread, String program) {
     List<String> functions = new ArrayList<>();
-    for (String frame : thread.frames().reversed()) {
+    for (String frame : selectFrames(thread).reversed()) {
       String function = parseFunction(frame, program);
       if (functions.isEmpty() || !functions.getLast().equals(function)) {
         functions.add(function);
       }
     }
     return functions.isEmpty() ? List.of(UNKNOWN_FUNCTION) : functions;
+  }
+
+  /** An interpreter's own frames say little, but the innermost one shows what the thread does. */
+  private static List<String> selectFrames(Backtrace.ThreadBacktrace thread) {
+    return thread.runtimeFrames() == null
+        ? thread.frames()
+        : Stream.concat(thread.frames().stream().limit(1), thread.runtimeFrames().stream())
+            .toList();
   }
 
   /** Drops the address, arguments and line, which differ between tasks that do the same. */

@@ -17,6 +17,10 @@ public final class BacktraceText {
       }
       for (Backtrace.ThreadBacktrace thread : process.threads()) {
         lines.add("  Thread " + thread.id() + " \"" + thread.name() + "\"");
+        if (thread.runtimeFrames() != null) {
+          thread.runtimeFrames().forEach(frame -> lines.add("    " + frame));
+          lines.add("   Native frames:");
+        }
         thread.frames().forEach(frame -> lines.add("    " + frame));
       }
     }

@@ -54,7 +54,8 @@ class StackTreeTextTest {
   }
 
   private void addTask(String task, String... frames) {
-    var thread = new Backtrace.ThreadBacktrace(1, "tool", List.of(frames));
+    var thread =
+        new Backtrace.ThreadBacktrace(1, "tool", List.of(frames), /* runtimeFrames= */ null);
     var process = new Backtrace.ProcessBacktrace(1, "/bin/tool -o a/b", List.of(thread), null);
     merger.addBacktrace(new Backtrace(task, 1, List.of(process)));
   }

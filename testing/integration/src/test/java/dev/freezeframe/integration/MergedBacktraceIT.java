@@ -58,6 +58,31 @@ class MergedBacktraceIT {
         .doesNotContain("hang_oddly");
   }
 
+  @Test
+  void showsTheFramesOfAJavaProgram() throws Exception {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask(
+        "java",
+        """
+        cat >Tool.java <<'EOF' && exec %s/bin/java -XX:+UseSerialGC Tool.java
+        class Tool {
+          static void hangOddly() throws Exception { System.out.println("ready"); Thread.sleep(1 << 30); }
+          public static void main(String[] arguments) throws Exception { hangOddly(); }
+        }
+        EOF"""
+            .formatted(System.getProperty("java.home")));
+    TestRun run = workflow.submit();
+    waitUntil(
+        "the task is ready",
+        () -> cluster.getCli().run("logs", run.id(), "java").stdout().contains("ready"));
+    run.pause();
+
+    assertThat(mergeStacks(run).expectSuccess().stdout())
+        .containsSubsequence("Tool.main", "Tool.hangOddly");
+    assertThat(cluster.getCli().run("backtrace", run.id(), "java").expectSuccess().stdout())
+        .containsSubsequence("Tool.hangOddly () at line 2", "Native frames:", "futex");
+  }
+
   private CommandResult mergeStacks(TestRun run) {
     return cluster.getCli().run("backtrace", run.id(), "--all");
   }

@@ -12,6 +12,14 @@ public final class DebugMethods {
       RpcMethod.of(
           "debug.backtrace", AttemptId.parser(), AttemptStacks.parser(), NodeRole.COORDINATOR);
 
+  /** Like {@link #BACKTRACE}, but faster, since a frame needs only the name of its function. */
+  public static final RpcMethod<AttemptId, AttemptStacks> FUNCTION_BACKTRACE =
+      RpcMethod.of(
+          "debug.function-backtrace",
+          AttemptId.parser(),
+          AttemptStacks.parser(),
+          NodeRole.COORDINATOR);
+
   public static final StreamMethod<ExecRequest> EXEC =
       StreamMethod.of("debug.exec", ExecRequest.parser(), NodeRole.COORDINATOR);
 

@@ -10,6 +10,7 @@ import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcServer;
 import dev.freezeframe.transport.rpc.RpcStream;
+import dev.freezeframe.worker.debug.StackCollector.Detail;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import java.io.IOException;
 import java.util.Optional;
@@ -48,17 +49,22 @@ public final class DebugService {
   }
 
   public void registerMethods(RpcServer server) {
-    server.registerMethod(DebugMethods.BACKTRACE, (_, attempt) -> collectStacks(attempt));
+    server.registerMethod(
+        DebugMethods.BACKTRACE, (_, attempt) -> collectStacks(attempt, Detail.FULL));
+    server.registerMethod(
+        DebugMethods.FUNCTION_BACKTRACE,
+        (_, attempt) -> collectStacks(attempt, Detail.FUNCTION_NAMES));
     server.registerStream(DebugMethods.EXEC, (_, request, stream) -> serveExec(request, stream));
   }
 
-  private AttemptStacks collectStacks(AttemptId attempt) throws RpcException, InterruptedException {
+  private AttemptStacks collectStacks(AttemptId attempt, Detail detail)
+      throws RpcException, InterruptedException {
     Sandbox sandbox = getSandbox(attempt);
     return runOperation(
         () -> {
           // A process can have only one tracer.
           synchronized (sandbox) {
-            return new StackCollector(sandbox).collectStacks();
+            return new StackCollector(sandbox, detail).collectStacks();
           }
         });
   }

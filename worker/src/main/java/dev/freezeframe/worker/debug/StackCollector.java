@@ -1,50 +1,66 @@
 package dev.freezeframe.worker.debug;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
 import dev.freezeframe.protocol.AttemptStacks;
 import dev.freezeframe.protocol.ProcessStacks;
+import dev.freezeframe.protocol.ThreadStack;
 import dev.freezeframe.transport.rpc.DebugMethods;
 import dev.freezeframe.worker.freezer.UntraceableProcessException;
 import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ReadBuffer;
-import dev.freezeframe.worker.linux.WaitStatus;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxProcess;
 import dev.freezeframe.worker.sandbox.StandardStreams;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
- * Reads the stacks of a stopped sandbox with gdb. gdb runs inside the sandbox, where it finds the
- * task's binaries at their own paths and, in a user namespace, may trace them.
+ * Reads the stacks of a stopped sandbox. Each {@link StackTool} runs inside the sandbox, where it
+ * finds the task's binaries at their own paths and, in a user namespace, may trace them.
  */
 final class StackCollector {
   /** Also the longest time for which a backtrace can delay a thaw. */
-  private static final Duration GDB_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TOOL_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int COMMAND_NOT_FOUND = 127;
 
-  /** The task's environment could preload libraries into gdb or misconfigure its Python. */
-  private static final String GDB_COMMAND =
-      """
-      exec env -i PATH="$PATH:/usr/bin" HOME=/ LC_ALL=C.UTF-8 gdb -nx -batch \
-      -iex 'set auto-load off' -ex 'thread apply all -ascending -c backtrace 256' -p \
-      """;
+  /** Many tasks wait in the same calls, and a fingerprint is much faster than a tool. */
+  private static final Cache<HashCode, List<String>> FRAMES_BY_FINGERPRINT =
+      CacheBuilder.newBuilder().maximumSize(256).expireAfterWrite(Duration.ofMinutes(1)).build();
 
-  private static final Pattern THREAD_HEADER =
-      Pattern.compile("Thread \\d+ \\(.*?(?:LWP|process) (\\d+)\\)?(?: \"(.*)\")?.*\\):");
-  private static final Pattern NAMESPACE_PIDS = Pattern.compile("(?m)^NSpid:\\t(.*)$");
+  /** How much a frame shows. */
+  enum Detail {
+    FULL(List.of(StackTool.GDB)),
+
+    /** Anything else in a frame can be that of another process that is in the same calls. */
+    FUNCTION_NAMES(List.of(StackTool.EU_STACK, StackTool.GDB));
+
+    /** The first one that is installed is used. */
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final List<StackTool> tools;
+
+    Detail(List<StackTool> tools) {
+      this.tools = tools;
+    }
+  }
 
   private final Sandbox sandbox;
+  private final Detail detail;
+  private final ProcessTable table = new ProcessTable();
   private final long deadlineNanos =
       System.nanoTime() + DebugMethods.BACKTRACE_TIMEOUT.toNanos() / 2;
 
-  StackCollector(Sandbox sandbox) {
+  StackCollector(Sandbox sandbox, Detail detail) {
     this.sandbox = sandbox;
+    this.detail = detail;
   }
 
   AttemptStacks collectStacks() throws IOException {
@@ -52,18 +68,16 @@ final class StackCollector {
     if (processes.isEmpty()) {
       throw new IOException("the task's processes have exited");
     }
-    int namespaceDepth = listNamespacePids(processes.getFirst().pid()).size();
+    var pids = new NamespacePids(processes.getFirst().pid());
     AttemptStacks.Builder stacks = AttemptStacks.newBuilder();
     for (SandboxProcess process : processes) {
       stacks.addProcesses(
-          examineProcess(process, namespaceDepth)
-              .setPid(process.pid())
-              .setCommand(process.commandLine()));
+          examineProcess(process, pids).setPid(process.pid()).setCommand(process.commandLine()));
     }
     return stacks.build();
   }
 
-  private ProcessStacks.Builder examineProcess(SandboxProcess process, int namespaceDepth)
+  private ProcessStacks.Builder examineProcess(SandboxProcess process, NamespacePids pids)
       throws IOException {
     if (System.nanoTime() >= deadlineNanos) {
       return describeFailure("the time limit of the backtrace was reached");
@@ -73,61 +87,95 @@ final class StackCollector {
       case 'D' ->
           describeFailure(
               "the process waits in the kernel, for its vfork child or for a disk, and cannot be traced");
-      default -> runDebugger(process.pid(), namespaceDepth);
+      default -> readProcess(process.pid(), pids);
     };
   }
 
-  /** Lists the IDs of a process in each of its PID namespaces, outermost first. */
-  private static List<String> listNamespacePids(int pid) {
-    Matcher line = NAMESPACE_PIDS.matcher(new ProcessTable().readText(pid, "status"));
-    return line.find() ? List.of(line.group(1).split("\t", -1)) : List.of();
-  }
-
-  private ProcessStacks.Builder runDebugger(int pid, int namespaceDepth) throws IOException {
-    List<String> namespacePids = listNamespacePids(pid);
-    if (namespaceDepth == 0 || namespacePids.size() < namespaceDepth) {
+  private ProcessStacks.Builder readProcess(int pid, NamespacePids pids) throws IOException {
+    OptionalInt taskPid = pids.findTaskPid(pid);
+    if (taskPid.isEmpty()) {
       return describeFailure("the process has exited");
     }
-    String taskPid = namespacePids.get(namespaceDepth - 1);
-    try (var _ = sandbox.permitTracing(pid);
-        var input = Descriptor.openNullDevice();
-        var output = Descriptor.createMemoryFile("gdb-output", "");
-        var errors = Descriptor.createMemoryFile("gdb-errors", "");
-        var debugger =
-            sandbox.attachCommand(
-                GDB_COMMAND + taskPid, new StandardStreams(input, output, errors))) {
-      WaitStatus status = debugger.waitForExit(GDB_TIMEOUT);
-      if (status.getExitCode() == COMMAND_NOT_FOUND) {
-        throw new IOException("gdb is not installed on the task's worker");
+    String mappings = table.readText(pid, "maps");
+    Optional<StackTool> runtimeTool = StackTool.findRuntimeTool(mappings);
+    try {
+      if (detail == Detail.FUNCTION_NAMES && runtimeTool.isEmpty()) {
+        return readFunctionNames(pid, taskPid.getAsInt(), mappings);
       }
-      var buffer = new ReadBuffer();
-      ProcessStacks.Builder stacks = parseStacks(buffer.readText(output, 0));
-      return stacks.getThreadsCount() > 0
-          ? stacks
-          : describeFailure(
-              "gdb exited with code "
-                  + status.getExitCode()
-                  + ": "
-                  + buffer.readText(errors, 0).strip());
+      ProcessStacks.Builder stacks = readNativeStacks(pid, taskPid.getAsInt());
+      if (runtimeTool.isPresent() && stacks.getThreadsCount() > 0) {
+        runTool(runtimeTool.get(), pid, taskPid.getAsInt())
+            .ifPresent(runtimeStacks -> addRuntimeFrames(stacks, runtimeStacks.getThreadsList()));
+      }
+      return stacks;
     } catch (UntraceableProcessException e) {
       return describeFailure(String.valueOf(e.getMessage()));
     }
   }
 
-  private static ProcessStacks.Builder parseStacks(String output) {
-    ProcessStacks.Builder stacks = ProcessStacks.newBuilder();
-    for (String line : output.lines().toList()) {
-      Matcher header = THREAD_HEADER.matcher(line);
-      if (header.matches()) {
-        stacks
-            .addThreadsBuilder()
-            .setThreadId(Integer.parseInt(header.group(1)))
-            .setName(Objects.requireNonNullElse(header.group(2), ""));
-      } else if (line.startsWith("#") && stacks.getThreadsCount() > 0) {
-        stacks.getThreadsBuilder(stacks.getThreadsCount() - 1).addFrames(line);
-      }
+  private ProcessStacks.Builder readFunctionNames(int pid, int taskPid, String mappings)
+      throws IOException {
+    Optional<HashCode> fingerprint = StackFingerprint.computeFingerprint(pid, mappings);
+    Optional<List<String>> frames = fingerprint.map(FRAMES_BY_FINGERPRINT::getIfPresent);
+    if (frames.isPresent()) {
+      return ProcessStacks.newBuilder()
+          .addThreads(ThreadStack.newBuilder().setThreadId(taskPid).addAllFrames(frames.get()));
+    }
+    ProcessStacks.Builder stacks = readNativeStacks(pid, taskPid);
+    // The task can have been thawed and stopped again between the fingerprint and the tool.
+    if (fingerprint.isPresent()
+        && stacks.getThreadsCount() == 1
+        && fingerprint.equals(StackFingerprint.computeFingerprint(pid, mappings))) {
+      FRAMES_BY_FINGERPRINT.put(fingerprint.get(), stacks.getThreads(0).getFramesList());
     }
     return stacks;
+  }
+
+  private ProcessStacks.Builder readNativeStacks(int pid, int taskPid) throws IOException {
+    for (StackTool tool : detail.tools) {
+      Optional<ProcessStacks.Builder> stacks = runTool(tool, pid, taskPid);
+      if (stacks.isPresent()) {
+        return stacks.get();
+      }
+    }
+    throw new IOException("gdb is not installed on the task's worker");
+  }
+
+  private static void addRuntimeFrames(
+      ProcessStacks.Builder stacks, List<ThreadStack> runtimeThreads) {
+    Map<Integer, ThreadStack> runtimeThreadsById = new HashMap<>();
+    runtimeThreads.forEach(thread -> runtimeThreadsById.put(thread.getThreadId(), thread));
+    for (ThreadStack.Builder thread : stacks.getThreadsBuilderList()) {
+      thread.addAllRuntimeFrames(
+          runtimeThreadsById
+              .getOrDefault(thread.getThreadId(), ThreadStack.getDefaultInstance())
+              .getFramesList());
+    }
+  }
+
+  /** Returns nothing if {@code tool} is not installed. */
+  private Optional<ProcessStacks.Builder> runTool(StackTool tool, int pid, int taskPid)
+      throws IOException {
+    try (var _ = sandbox.permitTracing(pid);
+        var input = Descriptor.openNullDevice();
+        var output = Descriptor.createMemoryFile("stack-output", "");
+        var errors = Descriptor.createMemoryFile("stack-errors", "");
+        var command =
+            sandbox.attachCommand(
+                tool.formatCommand(taskPid), new StandardStreams(input, output, errors))) {
+      int exitCode = command.waitForExit(TOOL_TIMEOUT).getExitCode();
+      if (exitCode == COMMAND_NOT_FOUND) {
+        return Optional.empty();
+      }
+      var buffer = new ReadBuffer();
+      List<ThreadStack> threads = tool.parseThreads(buffer.readText(output, 0));
+      return Optional.of(
+          threads.stream().anyMatch(thread -> thread.getFramesCount() > 0)
+              ? ProcessStacks.newBuilder().addAllThreads(threads)
+              : describeFailure(
+                  "%s exited with code %d: %s"
+                      .formatted(tool.name(), exitCode, buffer.readText(errors, 0).strip())));
+    }
   }
 
   private static ProcessStacks.Builder describeFailure(String error) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.hash.HashCode;
 import dev.freezeframe.protocol.AttemptStacks;
 import dev.freezeframe.protocol.ExecFrame;
 import dev.freezeframe.protocol.ExecRequest;
@@ -25,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Backtraces and exec sessions work in every kind of sandbox and leave a frozen task frozen. */
@@ -41,6 +44,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DebugTest {
   /** Starts no child, so that the task is one process. */
   private static final String BUSY_LOOP = "while :; do echo >>heartbeat; done";
+
+  private static final int PAUSE_CALL = 34;
 
   @Parameter LauncherKind kind;
   @AutoClose private LauncherFixture fixture;
@@ -52,8 +57,10 @@ class DebugTest {
     fixture = new LauncherFixture(directory, kind);
   }
 
-  @Test
-  void collectsEveryThreadsStackWithoutTheTaskAdvancing() throws Exception {
+  @ParameterizedTest
+  @EnumSource(StackCollector.Detail.class)
+  void collectsEveryThreadsStackWithoutTheTaskAdvancing(StackCollector.Detail detail)
+      throws Exception {
     assumeDebuggerCanAttach();
     TestTask task =
         fixture.launchTask(
@@ -67,13 +74,14 @@ class DebugTest {
     waitUntil(() -> Files.exists(task.directory().resolve("started")));
     // A starved shell can still be in vfork.
     waitUntil(() -> task.sandbox().listProcesses().getFirst().state() == 'S');
-    assertThatThrownBy(new StackCollector(task.sandbox())::collectStacks)
+    assertThatThrownBy(
+            new StackCollector(task.sandbox(), StackCollector.Detail.FULL)::collectStacks)
         .hasMessageContaining("not frozen");
     var listener = new RecordingListener();
     task.stopSandbox(listener);
     long heartbeatCount = task.getHeartbeatCount();
 
-    AttemptStacks stacks = new StackCollector(task.sandbox()).collectStacks();
+    AttemptStacks stacks = new StackCollector(task.sandbox(), detail).collectStacks();
 
     assertThat(stacks.getProcessesList())
         .as(stacks.toString())
@@ -82,11 +90,46 @@ class DebugTest {
     assertThat(stacks.getProcesses(0).getThreads(0).getFramesList())
         .anyMatch(frame -> frame.contains("wait"));
     assertThat(stacks.getProcesses(1).getThreadsList())
-        .allMatch(thread -> thread.getName().equals("python3") && thread.getFramesCount() > 1);
+        .allMatch(thread -> thread.getFramesCount() > 1)
+        .allMatch(
+            thread -> detail != StackCollector.Detail.FULL || thread.getName().equals("python3"));
     assertThat(task.getHeartbeatCount()).isEqualTo(heartbeatCount);
     assertThat(listener.events).isEmpty();
     task.sandbox().thaw();
     task.waitForHeartbeat();
+  }
+
+  @Test
+  void fingerprintsAreEqualExactlyForTheSameCalls(@TempDir Path directory) throws Exception {
+    Files.writeString(
+        directory.resolve("tool.c"),
+        """
+        #include <stdio.h>
+        #include <unistd.h>
+        void wait_forever(void) { fclose(fopen("started", "w")); pause(); }
+        void call_normally(void) { wait_forever(); }
+        void call_oddly(void) { wait_forever(); }
+        int main(int count, char **words) { *words[1] == 'o' ? call_oddly() : call_normally(); }
+        """);
+    List<HashCode> fingerprints = new ArrayList<>();
+    for (String mode : List.of("normal", "normal", "odd")) {
+      TestTask task =
+          fixture.launchTask(
+              "cd %s; [ -e tool ] || cc -Wl,--build-id tool.c -o tool; exec ./tool %s"
+                  .formatted(directory, mode));
+      waitUntil(() -> Files.exists(directory.resolve("started")));
+      int pid = task.sandbox().listProcesses().getFirst().pid();
+      var table = new ProcessTable();
+      waitUntil(() -> table.readText(pid, "syscall").startsWith(PAUSE_CALL + " "));
+      Files.delete(directory.resolve("started"));
+      task.stopSandbox();
+      fingerprints.add(
+          StackFingerprint.computeFingerprint(pid, table.readText(pid, "maps")).orElseThrow());
+    }
+
+    assertThat(fingerprints.get(0))
+        .isEqualTo(fingerprints.get(1))
+        .isNotEqualTo(fingerprints.get(2));
   }
 
   @Test
@@ -107,7 +150,8 @@ class DebugTest {
     task.stopSandbox();
     long heartbeatCount = task.getHeartbeatCount();
 
-    AttemptStacks stacks = new StackCollector(task.sandbox()).collectStacks();
+    AttemptStacks stacks =
+        new StackCollector(task.sandbox(), StackCollector.Detail.FULL).collectStacks();
     task.sandbox().thaw();
 
     assertThat(stacks.getProcessesList())
@@ -145,7 +189,11 @@ class DebugTest {
       waitUntil(() -> task.getHeartbeatCount() == heartbeatCount);
       task.stopSandbox();
       if (gate == 2) {
-        assertThat(new StackCollector(task.sandbox()).collectStacks().getProcesses(0).toString())
+        assertThat(
+                new StackCollector(task.sandbox(), StackCollector.Detail.FULL)
+                    .collectStacks()
+                    .getProcesses(0)
+                    .toString())
             .contains("write");
       }
       task.sandbox().thaw();

@@ -120,7 +120,10 @@ public final class DebugRoutes implements RouteGroup {
             .map(
                 thread ->
                     new Backtrace.ThreadBacktrace(
-                        thread.getThreadId(), thread.getName(), thread.getFramesList()))
+                        thread.getThreadId(),
+                        thread.getName(),
+                        thread.getFramesList(),
+                        thread.getRuntimeFramesCount() == 0 ? null : thread.getRuntimeFramesList()))
             .toList(),
         process.getError().isEmpty() ? null : process.getError());
   }

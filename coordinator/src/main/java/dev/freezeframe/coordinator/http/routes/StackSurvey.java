@@ -9,6 +9,7 @@ import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.inspection.TaskStatuses;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptStacks;
 import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerDescriptor;
@@ -19,6 +20,7 @@ import dev.freezeframe.transport.rpc.DebugMethods;
 import dev.freezeframe.transport.rpc.RpcClient;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,7 +34,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** One request for the stacks of a paused run's live tasks. */
 final class StackSurvey {
-  /** Each call runs a gdb, and takes one of the worker's 32 permits for debugging. */
+  /** Each call takes one of the worker's 32 permits for debugging. */
   private static final int MAX_CALLS_PER_WORKER = 8;
 
   private static final int MAX_CONCURRENT_CALLS = 1024;
@@ -40,6 +42,7 @@ final class StackSurvey {
   private final RpcClient rpcClient;
   private final RunReport report;
   private final StackMerger merger;
+  private final RpcMethod<AttemptId, AttemptStacks> method;
   private final long deadlineNanos;
   private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALLS);
 
@@ -47,6 +50,7 @@ final class StackSurvey {
     this.rpcClient = rpcClient;
     this.report = report;
     this.merger = new StackMerger(keepsBacktraces);
+    this.method = keepsBacktraces ? DebugMethods.BACKTRACE : DebugMethods.FUNCTION_BACKTRACE;
     this.deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
@@ -84,7 +88,7 @@ final class StackSurvey {
     AtomicReference<Optional<String>> connectionError = new AtomicReference<>(Optional.empty());
     ParallelTasks.runAll(
         tasks,
-        Math.clamp(worker.getSlots(), 1, MAX_CALLS_PER_WORKER),
+        Math.clamp(2L * worker.getSlots(), 1, MAX_CALLS_PER_WORKER),
         task -> {
           String name = report.run().graph().getTaskName(task);
           Optional<String> knownError = Objects.requireNonNull(connectionError.get());
@@ -118,7 +122,7 @@ final class StackSurvey {
         attempt,
         rpcClient.call(
             NodeAddress.of(worker.getAddress()),
-            DebugMethods.BACKTRACE,
+            method,
             attempt,
             Collections.min(List.of(remainingTime, DebugMethods.BACKTRACE_TIMEOUT))));
   }
