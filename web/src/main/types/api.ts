@@ -65,12 +65,16 @@ declare global {
   }
   interface RunStatus extends RunSummary {
     missing_tasks: MissingTask[];
+    lost_tasks: (Attempt & { worker: string })[];
+    unreachable_workers: { worker: string; task_count: number }[];
+    blocked_calls: (Attempt & { call: string })[];
     breakpoint_hits: (Outcome & { at: string; condition_error: string | null })[];
     failures: Outcome[];
     overrides: { task?: string; source?: string }[];
     breakpoints: Breakpoint[];
     pause_reason: string | null;
     pause_ttl_ms: number | null;
+    resume_time: string | null;
     last_event: HistoryEntry;
     extra_retries: { task: string; count: number; reason: string | null }[];
     task_counts: Record<string, number>;
@@ -197,6 +201,7 @@ declare global {
     other: { attempt: number };
     differences: { section: string; name: string; base: string | null; other: string | null }[];
     unknown_sections: string[];
+    compares_declared_inputs_only: boolean;
   }
   interface LogPage {
     attempt: number;

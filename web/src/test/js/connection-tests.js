@@ -8,6 +8,7 @@ import {
   getSection,
   IDLE_TASK,
   openRun,
+  selectTask,
   waitForNotice,
   waitForRunState,
 } from "./fixture.js";
@@ -66,6 +67,7 @@ export function registerConnectionTests() {
     await getSection(page, "Task map").getByText("1 running").waitFor();
     await getButton(page, "Pause").click();
     await page.getByRole("row", { name: /idle frozen/ }).waitFor();
+    const panel = await selectTask(page, "idle");
     const [{ worker }] = (await callApi(`runs/${run}/tasks`)).tasks;
     /** @type {{nodes: {id: string, pid: number}[]}} */
     const { nodes } = await cluster.runCommand("nodes");
@@ -73,6 +75,8 @@ export function registerConnectionTests() {
     process.kill(nodes.filter((node) => node.id === worker)[0].pid, "SIGKILL");
 
     await page.getByRole("cell", { name: `unreachable worker ${worker}` }).waitFor();
+    await getSection(page, "Workers that do not answer").getByText(worker).waitFor();
+    assert.ok(await getButton(panel, "Step").isDisabled());
     await cluster.start();
     await getSection(page, "1 task lost").waitFor();
     await getSection(page, "Task map").getByText("1 lost").waitFor();

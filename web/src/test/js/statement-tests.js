@@ -193,7 +193,7 @@ export function registerStatementTests() {
 
     const page = await openRun(run);
 
-    await page.getByText(/Paused by admin for 10/).waitFor();
+    await page.getByText(/Paused by admin for 10.*, until .*\d/).waitFor();
     await cluster.runCommand("cancel", run);
   });
 }

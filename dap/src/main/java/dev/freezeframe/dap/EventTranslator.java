@@ -108,7 +108,7 @@ final class EventTranslator {
     event.setThreadId(threadId);
     event.setAllThreadsStopped(status.state() == RunState.FROZEN);
     Optional<RunStatus.Hit> hit =
-        status.breakpointHits().stream()
+        status.listLiveHits().stream()
             .filter(each -> each.task().equals(task) && !each.breakpoints().isEmpty())
             .findFirst();
     hit.ifPresent(each -> event.setHitBreakpointIds(each.breakpoints().toArray(Integer[]::new)));

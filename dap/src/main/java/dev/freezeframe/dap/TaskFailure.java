@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 record TaskFailure(String cause, String summary, String logTail) {
   static Optional<TaskFailure> findFailure(RunStatus status, String task) {
     Stream<TaskFailure> held =
-        status.breakpointHits().stream()
+        status.listLiveHits().stream()
             .filter(
                 hit ->
                     hit.task().equals(task)

@@ -4,7 +4,13 @@ import { createCode, createCodeBlock } from "./format.js";
 import { createTable } from "./table.js";
 
 /** @param {AttemptDiff} diff */
-export function createDiffSection({ base, other, differences, unknown_sections }) {
+export function createDiffSection({
+  base,
+  other,
+  differences,
+  unknown_sections,
+  compares_declared_inputs_only,
+}) {
   return createSection(
     `From attempt ${base.attempt} to attempt ${other.attempt}`,
     differences.length === 0
@@ -19,5 +25,9 @@ export function createDiffSection({ base, other, differences, unknown_sections }
         ]),
     unknown_sections.length > 0 &&
       createNote(`Not recorded for both: ${unknown_sections.join(", ")}.`),
+    compares_declared_inputs_only &&
+      createNote(
+        "Only declared inputs were compared: what either attempt has read is not recorded.",
+      ),
   );
 }

@@ -7,6 +7,7 @@ import {
   formatCount,
   formatDuration,
   formatQuantity,
+  formatTime,
   formatWords,
 } from "./format.js";
 import { createTaskLink } from "./route.js";
@@ -22,22 +23,19 @@ export function createStatusCards(session) {
   stepPanel.reloadNow();
   session.addListener(() => {
     const { status } = session;
+    const lostNames = new Set(status.lost_tasks.map(({ task }) => task));
+    const liveHits = status.breakpoint_hits.filter(({ task }) => !lostNames.has(task));
     const content = [
       status.state === "frozen" && createFrozenCard(status),
       status.state === "partially_frozen" && createPartialFreezeCard(status),
-      status.task_counts.lost > 0 &&
-        createCard(
-          "lost",
-          `${formatQuantity(status.task_counts.lost, "task")} lost`,
-          createNote(
-            "A worker was fenced or restarted during the pause. Its tasks run again after the resume.",
-          ),
-        ),
-      status.breakpoint_hits.length > 0 &&
+      status.unreachable_workers.length > 0 && createUnreachableCard(status),
+      status.lost_tasks.length > 0 && createLostCard(status),
+      status.blocked_calls.length > 0 && createBlockedCallCard(status),
+      liveHits.length > 0 &&
         createCard(
           "at_breakpoint",
           "Held at a breakpoint",
-          createOutcomeTable(status.run, status.breakpoint_hits),
+          createOutcomeTable(status.run, liveHits),
         ),
       status.failures.length > 0 &&
         createCard("failed", "Failures", createOutcomeTable(status.run, status.failures)),
@@ -86,8 +84,11 @@ export function createCard(state, title, ...children) {
 }
 
 /** @param {RunStatus} status */
-function describePause({ paused_by, pause_reason, pause_ttl_ms, last_event }) {
-  const limit = pause_ttl_ms === null ? "" : ` for ${formatDuration(pause_ttl_ms)}`;
+function describePause({ paused_by, pause_reason, pause_ttl_ms, resume_time, last_event }) {
+  const limit =
+    pause_ttl_ms === null || resume_time === null
+      ? ""
+      : ` for ${formatDuration(pause_ttl_ms)}, until ${formatTime(resume_time)}`;
   const pause = `Paused by ${paused_by}${limit}${pause_reason === null ? "" : `: ${pause_reason}`}.`;
   const beganPause =
     ["pause", "breakpoint"].includes(last_event.command) &&
@@ -98,6 +99,45 @@ function describePause({ paused_by, pause_reason, pause_ttl_ms, last_event }) {
     beganPause || ["submit", "step_end"].includes(last_event.command)
       ? pause
       : `${pause} ${describeEpoch(last_event)}`,
+  );
+}
+
+/** @param {RunStatus} status */
+function createUnreachableCard({ unreachable_workers }) {
+  return createCard(
+    "missing",
+    "Workers that do not answer",
+    createNote("Their tasks may be dead, and can be neither stepped nor entered."),
+    createTable(["Worker", "Tasks"], unreachable_workers, ({ worker, task_count }) => [
+      escapeControls(worker),
+      formatCount(task_count),
+    ]),
+  );
+}
+
+/** @param {RunStatus} status */
+function createLostCard({ run, lost_tasks }) {
+  return createCard(
+    "lost",
+    `${formatQuantity(lost_tasks.length, "task")} lost`,
+    createNote("Their processes have ended. They run again after the resume."),
+    createTable(["Task", "Worker"], lost_tasks, ({ task, worker }) => [
+      createTaskLink(run, task),
+      escapeControls(worker),
+    ]),
+  );
+}
+
+/** @param {RunStatus} status */
+function createBlockedCallCard({ run, blocked_calls }) {
+  return createCard(
+    "missing",
+    "Blocked calls",
+    createNote("These calls of frozen tasks wait in the kernel, and can still change files."),
+    createTable(["Task", "Call"], blocked_calls, ({ task, call }) => [
+      createTaskLink(run, task),
+      escapeControls(call),
+    ]),
   );
 }
 

@@ -26,6 +26,8 @@ export class TaskPanel {
   /** @type {string | undefined} undefined until the summary has loaded */
   #state;
   #attempt = 0;
+  /** @type {string | null} */
+  #worker = null;
   #commands = createBox("stack");
   #details = createBox("stack");
   #session;
@@ -113,6 +115,7 @@ export class TaskPanel {
     const executes = decision === "executed" && !["succeeded", "failed"].includes(state);
     this.#state = state;
     this.#attempt = attempt;
+    this.#worker = worker;
     this.#renderCommands();
     return [
       createElement(
@@ -139,6 +142,10 @@ export class TaskPanel {
 
   #renderCommands() {
     const [session, task, state] = [this.#session, this.#task, this.#state];
+    const { status } = session;
+    const isReachableAndFrozen =
+      state === "frozen" &&
+      status.unreachable_workers.every(({ worker }) => worker !== this.#worker);
     updateChildren(
       this.#commands,
       session.mayControl &&
@@ -152,12 +159,15 @@ export class TaskPanel {
           createCommandButton(session, "Step", {
             subject: task,
             execute: () => stepTask(session, task),
-            enabled: session.status.state === "frozen" && ["frozen", "pending"].includes(state),
+            enabled:
+              state === "pending"
+                ? status.state === "frozen"
+                : isReachableAndFrozen && status.state !== "stepping",
           }),
           createCommandButton(session, "Backtrace", {
             subject: task,
             execute: () => this.#showBacktrace(task),
-            enabled: state === "frozen",
+            enabled: isReachableAndFrozen,
           }),
           createCommandButton(session, "Compare attempts", {
             subject: task,

@@ -7,6 +7,8 @@ import dev.freezeframe.api.task.TaskStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableWorkers the workers of a paused run that do not answer
  * @param blockedCalls the calls of frozen tasks that have yet to return
  * @param cutReplicated whether the run is paused and all of its cut has two copies
+ * @param resumeTime when a timed pause ends, unless a new leader counts its time afresh
  * @param taskCounts has an entry for every state
  * @param open whether tasks can be appended, so that the run does not end until it is closed
  * @param elapsedMs the time that the run has been running, paused time excluded
@@ -40,6 +43,7 @@ public record RunStatus(
     @Nullable String pausedBy,
     @Nullable String pauseReason,
     @Nullable Long pauseTtlMs,
+    @Nullable Instant resumeTime,
     @Nullable String steppingTask,
     List<Failure> failures,
     List<AppliedOverride> overrides,
@@ -114,6 +118,12 @@ public record RunStatus(
 
   /** How often a task ran again because an attempt was disturbed, and the last such reason. */
   public record ExtraRetries(String task, int count, @Nullable String reason) {}
+
+  /** Omits the hits of lost tasks, which nothing holds any more. */
+  public List<Hit> listLiveHits() {
+    Set<String> lostNames = lostTasks.stream().map(LostTask::task).collect(Collectors.toSet());
+    return breakpointHits.stream().filter(hit -> !lostNames.contains(hit.task())).toList();
+  }
 
   public int countTasks(TaskStatus taskStatus) {
     return taskCounts.getOrDefault(taskStatus, 0);

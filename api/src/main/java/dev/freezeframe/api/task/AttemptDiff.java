@@ -7,13 +7,16 @@ import org.jspecify.annotations.Nullable;
  * How an attempt differs from an earlier one, or from one of the same task in another run.
  *
  * @param unknownSections those that were not compared, because they are not recorded for a side
+ * @param comparesDeclaredInputsOnly whether the task can read undeclared files, such as headers,
+ *     and the reads of neither side are recorded
  */
 public record AttemptDiff(
     String task,
     ComparedAttempt base,
     ComparedAttempt other,
     List<AttemptDifference> differences,
-    List<Section> unknownSections) {
+    List<Section> unknownSections,
+    boolean comparesDeclaredInputsOnly) {
   /** A subject of the comparison. */
   public enum Section {
     COMMAND,

@@ -65,7 +65,7 @@ final class Debugger implements AutoCloseable {
   /** Returns the tasks that are held at a breakpoint, and then the failed ones. */
   static List<String> listStoppedTasks(RunStatus status) {
     return Stream.concat(
-            status.breakpointHits().stream().map(RunStatus.Hit::task),
+            status.listLiveHits().stream().map(RunStatus.Hit::task),
             status.failures().stream().map(RunStatus.Failure::task))
         .toList();
   }

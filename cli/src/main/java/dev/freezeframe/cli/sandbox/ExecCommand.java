@@ -2,6 +2,7 @@ package dev.freezeframe.cli.sandbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.cli.command.ExitCode;
 import dev.freezeframe.cli.command.TaskScopedCommand;
 import dev.freezeframe.cli.output.EscapingOutputStream;
@@ -10,6 +11,8 @@ import dev.freezeframe.cli.output.StandardStream;
 import dev.freezeframe.client.DebugClient;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.RemoteCommand;
+import dev.freezeframe.client.session.TaskInspector;
+import dev.freezeframe.client.storage.TestLauncher;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,11 +38,27 @@ public final class ExecCommand extends TaskScopedCommand {
       description = "Use pipes even if standard input and output are a terminal.")
   boolean terminalDisabled;
 
+  @Option(
+      names = "--test",
+      description =
+          "Run the program of a CTest or Meson test with its own arguments, environment and directory, after COMMAND if there is one.")
+  boolean runsTest;
+
   private record ExecResult(int exitCode, String stdout, String stderr) {}
 
   @Override
   protected ExitCode executeCommand(FreezeframeClient client, Output output) throws IOException {
     var debugClient = new DebugClient(client.getConnection());
+    if (runsTest) {
+      arguments =
+          TestLauncher.findLauncher(
+                  task, new TaskInspector(client, run).inspectTask(task).command())
+              .orElseThrow(
+                  () ->
+                      CommandException.forInvalidInput(
+                          "--test needs the task of one CTest or Meson test, not " + task))
+              .listCommandWords(arguments);
+    }
     if (!terminalDisabled
         && !output.isJson()
         && StandardStream.INPUT.isTerminal()

@@ -269,6 +269,15 @@ public final class DebugSession implements AutoCloseable {
     }
   }
 
+  private void reportFreezeLimits(RunStatus status) {
+    List<String> lines = StatusText.formatFreezeLimits(status);
+    if (!lines.equals(StatusText.formatFreezeLimits(reportedStatus.orElseThrow()))) {
+      reportedStatus = Optional.of(status);
+      listener.onNotice(
+          lines.isEmpty() ? List.of("Every worker answers, and no call is blocked.") : lines);
+    }
+  }
+
   private synchronized void reportLatestStatus(long epoch) {
     RunStatus status = latestStatus;
     boolean unchanged =
@@ -277,7 +286,11 @@ public final class DebugSession implements AutoCloseable {
             .filter(last -> last.breakpointHits().size() == status.breakpointHits().size())
             .isPresent();
     boolean isHeld = heldEntry.filter(entry -> entry.epoch() == epoch).isPresent();
-    if (status.epoch() != epoch || unchanged || isHeld || events.isEmpty()) {
+    if (status.epoch() != epoch || isHeld || events.isEmpty()) {
+      return;
+    }
+    if (unchanged) {
+      reportFreezeLimits(status);
       return;
     }
     reportedStatus = Optional.of(status);

@@ -32,7 +32,7 @@ public final class TaskFocus {
     if (status.state().isPaused()) {
       Optional.ofNullable(status.lastEvent().task()).ifPresent(tasks::add);
     }
-    status.breakpointHits().forEach(hit -> tasks.add(hit.task()));
+    status.listLiveHits().forEach(hit -> tasks.add(hit.task()));
     for (TaskStatus state : STATES_BY_RELEVANCE) {
       boolean knownEmpty = status.state() == RunState.FROZEN && status.countTasks(state) == 0;
       if (tasks.size() < limit && !knownEmpty) {

@@ -14,20 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The scripts that run a reproduced task. They differ between tasks only in {@code task.sh}. */
 final class ReproductionScript {
   static final String FILE_NAME = "run.sh";
-
-  private static final String TEST_SCRIPT = "run_test.py";
-
-  /** The names that {@code ninja --test} gives to the task of a test. */
-  private static final Pattern TEST_TASK = Pattern.compile("_*(ctest|meson) ?(?:test)?/(.+)");
-
-  private static final Pattern CTEST_CONFIGURATION = Pattern.compile(" -C (\\S+) --");
 
   private final String run;
   private final String task;
@@ -48,7 +39,7 @@ final class ReproductionScript {
     Files.writeString(directory.resolve("task.sh"), formatSettings());
     copyResource(FILE_NAME, directory);
     if (hasTestMode()) {
-      copyResource(TEST_SCRIPT, directory);
+      copyResource(TestLauncher.SCRIPT_NAME, directory);
     }
   }
 
@@ -71,13 +62,10 @@ final class ReproductionScript {
 
   /** Returns the test runner, the test's name and the configuration, if the task runs a test. */
   private List<String> listTestArguments() {
-    Matcher name = TEST_TASK.matcher(task);
-    if (reproduction.getBuildDirectory().isEmpty() || !name.matches()) {
-      return List.of();
-    }
-    Matcher configuration = CTEST_CONFIGURATION.matcher(reproduction.getCommand());
-    return List.of(
-        name.group(1), name.group(2), configuration.find() ? configuration.group(1) : "");
+    return TestLauncher.findLauncher(task, reproduction.getCommand())
+        .filter(_ -> !reproduction.getBuildDirectory().isEmpty())
+        .map(TestLauncher::listScriptArguments)
+        .orElse(List.of());
   }
 
   private static String formatArray(String name, List<String> values) {

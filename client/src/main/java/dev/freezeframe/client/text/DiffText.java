@@ -35,6 +35,9 @@ public final class DiffText {
     }
     addSummary("No difference", equalSections, lines);
     addSummary("Not recorded for both", diff.unknownSections(), lines);
+    if (diff.comparesDeclaredInputsOnly()) {
+      lines.add("Only declared inputs were compared: what either attempt has read is not recorded");
+    }
     return lines;
   }
 

@@ -6,6 +6,7 @@ import dev.freezeframe.api.run.HistoryEntry;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskStatus;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +29,36 @@ public final class StatusText {
     }
     lines.addAll(
         Lines.formatSection("Not frozen", status.missingTasks(), StatusText::formatMissingTask));
+    lines.addAll(formatFreezeLimits(status));
+    if (status.state() == RunState.FROZEN && !status.cutReplicated()) {
+      lines.add("Some of the cut has only one copy");
+    }
+    lines.addAll(
+        Lines.formatBlocks(
+            "Breakpoint hits",
+            status.listLiveHits(),
+            hit -> appendLogTail(formatHit(hit), hit.logTail())));
+    lines.addAll(
+        Lines.formatBlocks(
+            "Failures",
+            status.failures(),
+            failure -> appendLogTail(formatFailure(failure), failure.logTail())));
+    lines.addAll(Lines.formatSection("Overrides", status.overrides(), StatusText::formatOverride));
+    lines.addAll(
+        Lines.formatSection(
+            "Run again because the result could have been disturbed",
+            status.extraRetries(),
+            extra ->
+                extra.task()
+                    + ": "
+                    + extra.count()
+                    + (extra.reason() == null ? "" : " (" + extra.reason() + ")")));
+    return lines;
+  }
+
+  /** Lists what can change during a pause, and limits what can be done with its tasks. */
+  public static List<String> formatFreezeLimits(RunStatus status) {
+    List<String> lines = new ArrayList<>();
     lines.addAll(
         Lines.formatSection(
             "Lost",
@@ -48,29 +79,6 @@ public final class StatusText {
                     + call.worker()
                     + ": "
                     + call.call()));
-    if (status.state() == RunState.FROZEN && !status.cutReplicated()) {
-      lines.add("Some of the cut has only one copy");
-    }
-    lines.addAll(
-        Lines.formatBlocks(
-            "Breakpoint hits",
-            status.breakpointHits(),
-            hit -> appendLogTail(formatHit(hit), hit.logTail())));
-    lines.addAll(
-        Lines.formatBlocks(
-            "Failures",
-            status.failures(),
-            failure -> appendLogTail(formatFailure(failure), failure.logTail())));
-    lines.addAll(Lines.formatSection("Overrides", status.overrides(), StatusText::formatOverride));
-    lines.addAll(
-        Lines.formatSection(
-            "Run again because the result could have been disturbed",
-            status.extraRetries(),
-            extra ->
-                extra.task()
-                    + ": "
-                    + extra.count()
-                    + (extra.reason() == null ? "" : " (" + extra.reason() + ")")));
     return lines;
   }
 
@@ -151,9 +159,9 @@ public final class StatusText {
     return "Paused by "
         + status.pausedBy()
         + (reason.isEmpty() ? "" : ": " + reason)
-        + (status.pauseTtlMs() == null
+        + (status.resumeTime() == null
             ? ""
-            : " (resumes " + Units.formatMs(status.pauseTtlMs()) + " after the pause)");
+            : " (resumes at " + status.resumeTime().truncatedTo(ChronoUnit.SECONDS) + ")");
   }
 
   private static String formatMissingTask(RunStatus.MissingTask missing) {

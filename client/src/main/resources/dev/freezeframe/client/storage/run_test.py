@@ -26,7 +26,7 @@ def list_ctest_commands(name: str, configuration: str) -> list[TestCommand]:
             properties = {item["name"]: item["value"] for item in test.get("properties", [])}
             variables = dict(item.partition("=")[::2] for item in properties.get("ENVIRONMENT", []))
             if "ENVIRONMENT_MODIFICATION" in properties:
-                sys.exit("run.sh: --test does not support the property ENVIRONMENT_MODIFICATION")
+                sys.exit("--test does not support the property ENVIRONMENT_MODIFICATION")
             commands.append(
                 TestCommand(test["command"], variables, properties["WORKING_DIRECTORY"])
             )
@@ -48,7 +48,7 @@ def main() -> None:
         list_ctest_commands(name, configuration) if runner == "ctest" else list_meson_commands(name)
     )
     if len(commands) != 1:
-        sys.exit(f'run.sh: {runner} lists {len(commands)} commands for the test "{name}"')
+        sys.exit(f'{runner} lists {len(commands)} commands for the test "{name}"')
     command = commands[0]
     os.chdir(command.directory)
     # Python ignores two signals, which a program would inherit through exec.

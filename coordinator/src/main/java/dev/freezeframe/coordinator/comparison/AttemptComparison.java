@@ -44,7 +44,10 @@ final class AttemptComparison {
         base.describeAttempt(),
         other.describeAttempt(),
         result.differences,
-        result.unknownSections);
+        result.unknownSections,
+        !result.unknownSections.contains(Section.INPUTS)
+            && base.hasUnknownReads()
+            && other.hasUnknownReads());
   }
 
   private void compareValues(

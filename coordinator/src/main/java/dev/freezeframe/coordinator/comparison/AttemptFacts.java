@@ -97,6 +97,10 @@ final class AttemptFacts {
                     : ComparedFiles.SavedTrees.of(PrivateInputs.listInputs(state, task), bundles));
   }
 
+  boolean hasUnknownReads() {
+    return run.graph().hasSharedWorkspace() && !attempt.getResult().hasObservations();
+  }
+
   private ComparedFiles createBuildInputs(RunView state) {
     FileView view = new TaskFiles(state, task, bundles).getView();
     Path buildDirectory = Path.of(getSettings().getWorkspace().getBuildDirectory());

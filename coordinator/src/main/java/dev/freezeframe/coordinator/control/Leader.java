@@ -37,6 +37,7 @@ final class Leader {
   private final ClusterState cluster;
   private final TermThread thread;
   private final DelayedReceivers delayedReceivers;
+  private final PauseExpiry pauseExpiry;
 
   Leader(
       long term,
@@ -56,6 +57,7 @@ final class Leader {
     sessions =
         new Sessions(term, cluster, proposals, ports::sendToWorker, ports::confirmLeadership);
     freezes = new FreezeTracker(cluster, proposals, thread, this::isReachable);
+    pauseExpiry = new PauseExpiry(proposals, thread, ports::getWallTimeMs);
     waiters = new RunWaiters(cluster, thread);
     unconfirmedRuns = new UnconfirmedRuns(thread);
     submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
@@ -119,7 +121,7 @@ final class Leader {
             new SuspensionExpiry(cluster, proposals, thread),
             new IdleRunExpiry(proposals, thread),
             new ManifestWaitExpiry(proposals, thread),
-            new PauseExpiry(proposals, thread))
+            pauseExpiry)
         .forEach(cluster::addListener);
     List.of(publisher, leases, topology, scheduler, reports).forEach(sessions::addListener);
     proposals.propose(LogRecord.newBuilder().setLeaderStarted(LeaderStarted.getDefaultInstance()));
@@ -155,7 +157,8 @@ final class Leader {
         run.getTasksWithDiagnostics().boxed().toList(),
         List.copyOf(directives.getUnconfirmedWorkers(run)),
         scheduler.createView(run),
-        freezes.createStatus(run));
+        freezes.createStatus(run),
+        pauseExpiry.findResumeTime(run));
   }
 
   void stepDown() {

@@ -9,8 +9,10 @@ import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -20,6 +22,7 @@ import java.util.Set;
  * @param tasksWithDiagnostics tasks that have failed, or have an override, an extra retry or a
  *     suspended or unreaped attempt
  * @param unconfirmedWorkers workers that have not confirmed the current epoch and breakpoints
+ * @param resumeTime when this leader will end a timed pause
  */
 public record RunReport(
     RunView run,
@@ -27,7 +30,8 @@ public record RunReport(
     List<Integer> tasksWithDiagnostics,
     List<WorkerId> unconfirmedWorkers,
     SchedulingView scheduling,
-    FreezeStatus freeze) {
+    FreezeStatus freeze,
+    Optional<Instant> resumeTime) {
   public List<MissingTask> missingTasks() {
     return freeze.missingTasks();
   }

@@ -10,15 +10,28 @@ import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.ResumeCommand;
 import dev.freezeframe.protocol.RunHeader;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** Resumes a run whose pause has outlived its time to live. Each leader counts that time afresh. */
 public final class PauseExpiry implements StateListener {
   private final Proposals proposals;
   private final ControlThread thread;
+  private final LongSupplier wallTimeMs;
+  private final Map<String, Instant> resumeTimesByRun = new HashMap<>();
 
-  public PauseExpiry(Proposals proposals, ControlThread thread) {
+  public PauseExpiry(Proposals proposals, ControlThread thread, LongSupplier wallTimeMs) {
+    this.wallTimeMs = wallTimeMs;
     this.proposals = proposals;
     this.thread = thread;
+  }
+
+  /** Returns when this leader will resume {@code run}. */
+  public Optional<Instant> findResumeTime(Run run) {
+    return Optional.ofNullable(resumeTimesByRun.get(run.getId()));
   }
 
   @Override
@@ -26,6 +39,10 @@ public final class PauseExpiry implements StateListener {
     PauseDetails pause = run.getHeader().getPause();
     if (pause.hasTtlMs()) {
       thread.schedule(Duration.ofMillis(pause.getTtlMs()), () -> resumeRun(run, pause));
+      resumeTimesByRun.put(
+          run.getId(), Instant.ofEpochMilli(wallTimeMs.getAsLong() + pause.getTtlMs()));
+    } else {
+      resumeTimesByRun.remove(run.getId());
     }
   }
 

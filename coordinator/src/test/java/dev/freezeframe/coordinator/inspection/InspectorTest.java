@@ -400,7 +400,8 @@ class InspectorTest {
                   List.of(),
                   false,
                   Optional.empty(),
-                  acknowledgements));
+                  acknowledgements),
+              Optional.empty());
       default -> throw new UnsupportedOperationException(methodName);
     };
   }

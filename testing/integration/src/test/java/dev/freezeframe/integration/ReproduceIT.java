@@ -76,7 +76,17 @@ class ReproduceIT {
         set_tests_properties(one PROPERTIES ENVIRONMENT "MODE=a b")
         """);
     project.runScript("cmake -G Ninja -S source -B build");
+    String baseRun = project.runNinja("--test").expectExitCode(1).parseJson().path("run").asText();
     String run = project.runNinja("--test").expectExitCode(1).parseJson().path("run").asText();
+    assertThat(
+            cluster
+                .getCli()
+                .run("exec", run, "ctest/one", "--test", "--", "nice")
+                .expectExitCode(3)
+                .stdout())
+        .isEqualTo("submitteda b\n");
+    assertThat(cluster.getCli().run("diff", run, "ctest/one", "--base-run", baseRun).stdout())
+        .contains("Only declared inputs were compared");
     project.writeFile("source/data/value", "edited");
     Files.delete(project.resolveOutput("app"));
 

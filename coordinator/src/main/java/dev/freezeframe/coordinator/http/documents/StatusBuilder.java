@@ -95,6 +95,7 @@ public final class StatusBuilder {
         summary.pausedBy(),
         pause.getReason().isEmpty() ? null : pause.getReason(),
         pause.hasTtlMs() ? pause.getTtlMs() : null,
+        report.resumeTime().orElse(null),
         header.hasSteppingTask() ? getTaskName(header.getSteppingTask()) : null,
         listFailures(),
         listOverrides(),

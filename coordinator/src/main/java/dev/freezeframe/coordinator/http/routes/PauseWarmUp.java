@@ -114,6 +114,7 @@ public final class PauseWarmUp {
             List.of(new FreezeStatus.BlockedCall(0, 1, new WorkerId(NAME), NAME)),
             false,
             Optional.of(timing),
-            new Acknowledgements(0)));
+            new Acknowledgements(0)),
+        Optional.empty());
   }
 }
