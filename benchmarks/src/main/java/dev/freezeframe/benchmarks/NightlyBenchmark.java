@@ -14,6 +14,7 @@ import dev.freezeframe.benchmarks.workload.NightlyWorkloadGenerator;
 import dev.freezeframe.benchmarks.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,6 +37,11 @@ final class NightlyBenchmark extends Benchmark {
       names = "--debug-link",
       description = "Breaks after the first link task, inspects it, restarts it and resumes.")
   private boolean debugsLink;
+
+  @Option(
+      names = "--hold-link-s",
+      description = "How long --debug-link stays at its breakpoint before the inspection.")
+  private int linkHoldSeconds;
 
   @Option(names = "--pauses", description = "The maximum number of randomly timed pauses.")
   private int maxPauseCount;
@@ -96,12 +102,13 @@ final class NightlyBenchmark extends Benchmark {
     }
   }
 
-  private static void debugLink(BenchmarkRun run, Figures section) throws InterruptedException {
+  private void debugLink(BenchmarkRun run, Figures section) throws InterruptedException {
     int breakpointId = run.setBreakpoint("link/*", "after");
     Freeze freeze = run.waitForBreakpoint();
     String taskId = freeze.frozenStatus().orElseThrow().breakpointHits().getFirst().task();
     long hitTimeMs = run.findLoggedTimeMs(taskId, "finished").orElseThrow();
     run.deleteBreakpoint(breakpointId);
+    Thread.sleep(Duration.ofSeconds(linkHoldSeconds));
     DebugCycle cycle = DebugCycle.completeCycle(run, freeze, taskId);
     section.putCount("hit_to_frozen_ms", freeze.replyTimeMs() - hitTimeMs);
     section.putValue("inspect_ms", cycle.inspectMs());

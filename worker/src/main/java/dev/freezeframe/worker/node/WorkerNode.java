@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.node;
 
+import com.google.protobuf.Message;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.Release;
@@ -18,6 +19,7 @@ import dev.freezeframe.worker.execution.CelConditionEvaluator;
 import dev.freezeframe.worker.execution.ExecutionService;
 import dev.freezeframe.worker.execution.ToolchainGuard;
 import dev.freezeframe.worker.execution.WorkerStorage;
+import dev.freezeframe.worker.linux.CodeLock;
 import dev.freezeframe.worker.linux.DescriptorTable;
 import dev.freezeframe.worker.linux.JvmThreads;
 import dev.freezeframe.worker.linux.ProcessTags;
@@ -121,6 +123,7 @@ public final class WorkerNode implements AutoCloseable {
     WorkerNode node = new WorkerNode(directory, config, incarnation, transport);
     JvmThreads.adjustPriorities();
     DescriptorTable.reserveEntries();
+    Thread.ofPlatform().name("code-lock").daemon().start(WorkerNode::lockCode);
     ControllerWarmUp.startCycles(node.channels, node.controlThread);
     WorkerDescriptor descriptor = node.createDescriptor(directory, config, incarnation);
     node.controlThread.execute(() -> node.startController(descriptor, config));
@@ -133,6 +136,17 @@ public final class WorkerNode implements AutoCloseable {
         .addKeyValue("namespaces", node.launcher.getCapabilities().namespaces())
         .log("worker started");
     return node;
+  }
+
+  private static void lockCode() {
+    try {
+      CodeLock.lockCode(
+          List.of(WorkerNode.class, Transport.class, Incarnation.class, Message.class));
+    } catch (IOException e) {
+      LOGGER.info(
+          "the worker's code is not locked in memory, so a slow disk can delay a freeze; raise RLIMIT_MEMLOCK to 256 MiB: {}",
+          e.getMessage());
+    }
   }
 
   /**

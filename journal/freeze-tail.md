@@ -1,0 +1,33 @@
+# The slowest freezes of a build
+
+**Question.** On twelve machines, single tasks took up to 7.9 s to confirm their stop ([earlier runs](twelve-machines.md)). The full size has 41 times as many tasks
+in every freeze, so such cases will set its median. What do they wait for, and how much of the rest is the network? One machine has neither separate disks nor a loaded network.
+
+**Setup.** Sixteen shared four-core machines with four one-slot workers each, virtual time, and two nightlies of 96 GB with 198 and 295 pauses. A temporary thread in each worker
+recorded the kernel stacks of the task and of the worker whenever a stop had taken 60 ms. Beside the build, a bare TCP broadcast with replies went to every machine 13 times per second.
+
+| Milliseconds | p50 | p99 | Slowest |
+| --- | --- | --- | --- |
+| Freeze, first run | 42 | 158 | 1,200 |
+| Freeze, second run | 36 | 212 | 1,026 |
+| Bare broadcast, first run | 15 | 111 | 313 |
+| A worker's collection pause, five times per worker and run | 13 | 64 | 74 |
+
+## The worker's own code was on the slow disk
+
+Five confirmations took over 100 ms. In four, the task was in an ext4 lookup, read or write, which counts as a blocked call after 10 ms if it sleeps. But the recording thread
+was stuck for just as long, apparently on its first use of some classes. In the fifth, the tracer thread itself was in `filemap_read`. A build's outputs displace the jars from the page cache,
+and the code for a blocked call first runs when the disk is slow. `strace` on one machine then showed the supervisor reading the worker's jar and opening `libzip.so`.
+
+| Option | Result |
+| --- | --- |
+| Run the rare paths in the warm-up | Not built: it is a list that is never complete, and mapped pages can still be evicted. |
+| Lock the whole JDK image | Not built: 140 MB, which would take a worker past 400 MiB. |
+| Lock the native libraries, the class cache, four jars and the image's first 20 MiB | Chosen. 111 MiB are locked, and an idle worker has 254 MiB resident. |
+
+## The network's share
+
+A single machine answered the broadcast in 3 ms at p50, 32 at p99, 64 at p99.9 and 113 at p99.99 (19,000 samples under load). If machines are independent, the slowest of 496 then takes
+about 60 ms at the median and over 110 at p99, before any process has stopped. Four machines gave 77 of the 88 replies of over 60 ms, and their hosts withheld 6 to 23% of their CPU time, against a median of 5%.
+
+**Wrong guess: the workers' bulk threads starve the tunnel.** Each machine drew nice 0 or 10 for them every 2 s. With 10 the same percentiles were 3, 29, 54 and 102 ms, which is not worth a priority inversion in the JVM.
