@@ -137,21 +137,10 @@ export function registerCommandTests() {
     await cluster.runCommand("cancel", run);
   });
 
-  test("disturbed attempts and a deferred pause are explained", async () => {
-    // Any stop shortens this recvmsg, which the worker cannot complete.
-    const script = `import os, socket, threading
-sender, receiver = socket.socketpair()
-sender.send(b"x")
-thread = threading.Thread(target=receiver.recvmsg, args=[2, 0, socket.MSG_WAITALL])
-thread.start()
-while "unix_stream" not in open(f"/proc/self/task/{thread.native_id}/wchan").read():
-    pass
-print("ready", os.environ["FREEZEFRAME_ATTEMPT"], flush=True)
-thread.join()`;
-    const run = await cluster.submitWorkflow(
-      { watcher: { run: "python3 watch.py", inputs: ["watch.py"] } },
-      { "watch.py": script },
-    );
+  test("disturbed attempts are explained", async () => {
+    const run = await cluster.submitWorkflow({
+      watcher: { run: "echo ready $FREEZEFRAME_ATTEMPT; sleep 600", on_pause: "rerun" },
+    });
     const page = await openRun(run);
     await selectTask(page, "watcher");
     for (const attempt of [1, 2, 3]) {
@@ -160,14 +149,9 @@ thread.join()`;
       await callApi(`runs/${run}/resume`, {});
     }
     await getSection(page, "Disturbed attempts")
-      .getByRole("row", { name: /watcher 3 .*recvmsg/ })
+      .getByRole("row", { name: /watcher 3 .*on_pause/ })
       .waitFor();
     await getSection(page, "Log").getByText("ready 4").waitFor();
-
-    await getButton(page, "Pause").click();
-
-    await getSection(page, "Partially frozen").getByText("It keeps running until").waitFor();
-    await waitForNotice(page, "with 1 task missing");
     await cluster.runCommand("cancel", run);
   });
 }

@@ -188,10 +188,6 @@ function createPartialFreezeCard(status) {
       status.missing_tasks,
       ({ task, worker, reason }) => [createTaskLink(status.run, task), worker, formatWords(reason)],
     ),
-    status.missing_tasks.some(({ reason }) => reason === "pause_deferred") &&
-      createNote(
-        "A pause is deferred for a task that stops have disturbed three times in a row. It keeps running until its command ends.",
-      ),
   );
 }
 

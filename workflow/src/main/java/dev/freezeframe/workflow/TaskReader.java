@@ -1,5 +1,6 @@
 package dev.freezeframe.workflow;
 
+import dev.freezeframe.protocol.OnPause;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.workflow.Node.Field;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the keys of one task. */
 final class TaskReader {
   private static final String TASK_KEYS =
-      "run, inputs, outputs, needs, sends_to, env, host_paths, timeout, retries, cache, resources or estimated_duration";
+      "run, inputs, outputs, needs, sends_to, env, host_paths, timeout, retries, cache, on_pause, resources or estimated_duration";
 
   private final FieldReader reader;
   private final Set<String> taskIds;
@@ -39,6 +40,8 @@ final class TaskReader {
         case "estimated_duration" -> readMs(field).ifPresent(plan::setEstimatedDurationMs);
         case "retries" -> readOptional(field, Quantities::parseCount).ifPresent(plan::setRetries);
         case "cache" -> readOptional(field, TaskReader::parseBoolean).ifPresent(plan::setCacheable);
+        case "on_pause" ->
+            readOptional(field, TaskReader::parseOnPause).ifPresent(plan::setOnPause);
         case "resources" -> plan.setRequirements(readRequirements(field));
         case "inputs", "needs", "sends_to" -> {}
         default -> throw reader.createUnknownKeyError(field, TASK_KEYS);
@@ -89,6 +92,16 @@ final class TaskReader {
           text + " is outside the limits of 0.001 to " + WorkflowLimits.MAX_MILLI_CPUS / 1000);
     }
     return (int) milliCpus;
+  }
+
+  private static OnPause parseOnPause(String text) {
+    return switch (text) {
+      case "continue" -> OnPause.ON_PAUSE_CONTINUE;
+      case "rerun" -> OnPause.ON_PAUSE_RERUN;
+      default ->
+          throw new IllegalArgumentException(
+              Diagnostics.quoteValue(text) + " is neither continue nor rerun");
+    };
   }
 
   private static boolean parseBoolean(String text) {

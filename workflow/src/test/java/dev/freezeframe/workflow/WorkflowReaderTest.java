@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.OnPause;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
@@ -45,7 +46,7 @@ class WorkflowReaderTest {
           inputs: [bin/app]
           needs: [compile/main]
           sends_to: [report]
-        report: {run: cat}
+        report: {run: cat, on_pause: rerun}
       """;
 
   @TempDir Path directory;
@@ -74,6 +75,7 @@ class WorkflowReaderTest {
         .isEqualTo(Requirements.newBuilder().setMilliCpus(500).setMemoryBytes(2L << 30).build());
     assertThat(plan.getTasks(2).getDependenciesList()).containsExactly(0, 1);
     assertThat(plan.getTasks(2).getReceiversList()).containsExactly(3);
+    assertThat(plan.getTasks(3).getOnPause()).isEqualTo(OnPause.ON_PAUSE_RERUN);
   }
 
   @Test

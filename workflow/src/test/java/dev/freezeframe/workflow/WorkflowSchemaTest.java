@@ -27,6 +27,8 @@ class WorkflowSchemaTest {
           true  | "run": "x", "env": {"A": 1}, "timeout": "1h30m", "estimated_duration": "1.5s"
           true  | "run": "x", "retries": 100, "resources": {"cpus": 0.5, "memory": "2 GiB"}
           true  | "run": "x", "resources": {"labels": {"cc": "14"}, "pool": "link"}
+          true  | "run": "x", "on_pause": "continue"
+          false | "run": "x", "on_pause": "defer"
           false | "outputs": ["out"]
           false | "run": " "
           false | "run": "x", "command": "x"

@@ -31,7 +31,7 @@ import java.util.function.IntPredicate;
  * The parts of one run that one worker has to be told about. Their values are read when sending.
  */
 final class RunChanges {
-  /** Rerunning every disturbed attempt would never end in a run that is paused often enough. */
+  /** A task would never end if a breakpoint stopped, and so disturbed, each of its attempts. */
   private static final int MAX_CONSECUTIVE_DISTURBED_ATTEMPTS = 3;
 
   private final Run run;
@@ -135,14 +135,10 @@ final class RunChanges {
             .setRunHasChannels(run.getGraph().hasChannels())
             .setTaskName(plan.getName())
             .setFollowsDisturbed(disturbedCount > 0)
-            // A task with channels could wait for a frozen peer, and so defer the pause forever.
-            .setDefersPauses(
-                disturbedCount >= MAX_CONSECUTIVE_DISTURBED_ATTEMPTS
-                    && !run.getGraph().hasChannels(attempt.getTask()))
             .setQueueable(
                 run.getGraph().hasQueueableTasks()
                     && !run.getGraph().hasHighFanIn(attempt.getTask()));
-    if (assignment.getDefersPauses()) {
+    if (disturbedCount >= MAX_CONSECUTIVE_DISTURBED_ATTEMPTS) {
       List<Integer> hitIds =
           disturbedEnds.stream().flatMap(end -> end.getHitBreakpointIdsList().stream()).toList();
       hitIds.stream()

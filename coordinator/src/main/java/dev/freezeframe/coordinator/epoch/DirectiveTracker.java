@@ -42,6 +42,7 @@ public final class DirectiveTracker implements StateListener {
         .setEpoch(header.getEpoch())
         .setMode(mode)
         .setSteppingTask(header.getSteppingTask())
+        .setPausedTimeMs(run.getPausedTimeMs())
         .addAllBreakpoints(header.getBreakpointsList())
         .setMaxCopyBytes(
             Math.clamp(copyBytes, MIN_COPY_BYTES_PER_WORKER, MAX_COPY_BYTES_PER_WORKER))

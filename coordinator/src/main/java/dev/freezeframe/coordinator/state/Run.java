@@ -57,6 +57,7 @@ public final class Run {
   private TaskGraph graph;
   private SnapshotList<TaskState> tasks;
   private SnapshotList<EpochEvent> history;
+  private PausedTime pausedTime = new PausedTime();
   private Map<String, AppliedCommand> appliedCommands = new HashMap<>();
   private final List<StateListener> listeners;
   private RunHeader header;
@@ -84,6 +85,7 @@ public final class Run {
     this.graph = graph;
     this.tasks = tasks;
     this.history = new SnapshotList<>(snapshot.getHistoryList());
+    snapshot.getHistoryList().forEach(pausedTime::addEvent);
     snapshot
         .getCommandResultsMap()
         .forEach(
@@ -107,6 +109,7 @@ public final class Run {
     graph = source.graph;
     tasks = source.tasks;
     history = source.history;
+    pausedTime = source.pausedTime;
     appliedCommands = source.appliedCommands;
     header = source.header;
     progress = source.progress;
@@ -215,6 +218,7 @@ public final class Run {
             .setEpoch(epoch.value())
             .setRunningTimeMs(RunStates.getRunningTimeMs(header, event.getTimeMs()))
             .build());
+    pausedTime.addEvent(history.getLast());
     applyTransition(
         next.setEpoch(epoch.value()).setDirectiveVersion(header.getDirectiveVersion() + 1),
         event.getTimeMs(),
@@ -235,6 +239,11 @@ public final class Run {
     setHeader(
         next.setRunningTimeMs(RunStates.getRunningTimeMs(header, timeMs))
             .setTransitionTimeMs(timeMs));
+  }
+
+  /** Returns the length of the pauses before the current epoch, except that before the start. */
+  public long getPausedTimeMs() {
+    return pausedTime.getTotalMs();
   }
 
   public EpochEvent getCurrentEvent() {

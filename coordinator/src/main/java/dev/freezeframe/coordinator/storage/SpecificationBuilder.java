@@ -8,7 +8,6 @@ import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.TaskOverride;
 import dev.freezeframe.protocol.TaskPlan;
-import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.Toolchain;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
@@ -18,8 +17,6 @@ import java.util.stream.Stream;
 
 /** Derives the specification of a task's current attempt from replicated state. Free of I/O. */
 final class SpecificationBuilder {
-  private static final int REPEATED_DISTURBANCE_COUNT = 3;
-
   private final RunView run;
   private final InputHandles handles;
   private final AttemptSpecification.Builder specification = AttemptSpecification.newBuilder();
@@ -47,10 +44,6 @@ final class SpecificationBuilder {
             run.tasks().get(task).getEarlierList().stream()
                 .anyMatch(
                     earlier -> earlier.getResult().getTermination().getDisturbedByObservation()))
-        .setFollowsRepeatedDisturbances(countDisturbedAttempts(task) >= REPEATED_DISTURBANCE_COUNT)
-        .setMayPrecedeReceiver(
-            plan.getReceiversCount() > 0
-                || (graph.hasChannels() && graph.getDependentCount(task) > 0))
         .setObservesHostFiles(plan.getCacheable())
         .setCommand(override.hasCommand() ? override.getCommand() : plan.getCommand())
         .putAllEnvironment(plan.getEnvironmentMap())
@@ -69,14 +62,6 @@ final class SpecificationBuilder {
         .forEach(input -> specification.addInputs(handles.createHandle(input)));
     addRoots(task);
     return specification.addAllWorkers(handles.listWorkers()).build();
-  }
-
-  /** They need not be consecutive, because the tasks on a cycle supersede each other's attempts. */
-  private long countDisturbedAttempts(int task) {
-    return run.tasks().get(task).getEarlierList().stream()
-        .map(earlier -> earlier.getResult().getTermination().getCause())
-        .filter(Termination.Cause.DISTURBED::equals)
-        .count();
   }
 
   /** A phony task needs no files, unless a restart has given it a command. */

@@ -96,7 +96,6 @@ class CompletedCallIT {
   }
 
   @Test
-  @KnownIssue("resumed-writer-stays-traced")
   void tracerThatImportsNoPtraceCanAttachToABlockedWriter() {
     String source =
         """
@@ -169,21 +168,16 @@ class CompletedCallIT {
 
   @Test
   void blockedReadKeepsThePipeThatAnotherThreadHasReplaced() {
-    assertReadKeepsItsPipe(/* hasChannel= */ false, /* pauseCount= */ 1);
-  }
-
-  @Test
-  void blockedReadOfATaskWithAChannelKeepsItsPipe() {
-    assertReadKeepsItsPipe(/* hasChannel= */ true, /* pauseCount= */ 1);
+    assertReadKeepsItsPipe("dup2(4, 3)");
   }
 
   @Test
   @KnownIssue("pause-redirects-call-on-replaced-descriptor")
-  void blockedReadInTheFourthAttemptOfATaskWithAChannelKeepsItsPipe() {
-    assertReadKeepsItsPipe(/* hasChannel= */ true, /* pauseCount= */ 4);
+  void blockedReadKeepsThePipeThatAnotherThreadHasReplacedWithoutATrace() {
+    assertReadKeepsItsPipe("dup2(4, 3); close(4)");
   }
 
-  private static void assertReadKeepsItsPipe(boolean hasChannel, int pauseCount) {
+  private static void assertReadKeepsItsPipe(String replacement) {
     String source =
         """
         #include <pthread.h>
@@ -198,7 +192,7 @@ class CompletedCallIT {
           pthread_t thread;
           pthread_create(&thread, NULL, read_buffer, NULL);
           while (access("replace", F_OK) != 0) usleep(20000);
-          dup2(4, 3);
+          REPLACE;
           puts("replaced");
           fflush(stdout);
           pthread_join(thread, NULL);
@@ -214,7 +208,7 @@ class CompletedCallIT {
         printf first >&3; printf second >&4; wait
         """;
 
-    TestRun run = runProgramWithPauses(source, script, hasChannel, pauseCount);
+    TestRun run = runProgramWithPause(source.replace("REPLACE", replacement), script);
 
     assertThat(run.readArtifact("result")).isEqualTo("first");
   }
@@ -379,31 +373,18 @@ class CompletedCallIT {
    * resumed} after the resume.
    */
   private static TestRun runProgramWithPause(String source, String script) {
-    return runProgramWithPauses(source, script, /* hasChannel= */ false, /* pauseCount= */ 1);
-  }
-
-  /** Each pause but the last must make the task run again. */
-  private static TestRun runProgramWithPauses(
-      String source, String script, boolean hasChannel, int pauseCount) {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
     workflow.writeSource("program.c", source);
-    TestWorkflow.TaskBuilder task =
-        workflow
-            .addTask("program", probe.createCommand("cc -pthread program.c -o program; " + script))
-            .inputs("program.c")
-            .outputs("result");
-    if (hasChannel) {
-      task.sendsTo("receiver");
-      workflow.addTask("receiver", "true");
-    }
+    workflow
+        .addTask("program", probe.createCommand("cc -pthread program.c -o program; " + script))
+        .inputs("program.c")
+        .outputs("result");
     TestRun run = workflow.submit();
 
-    for (int index = 1; index <= pauseCount; index++) {
-      probe.waitForLines("blocked", index);
-      run.pauseThroughApi();
-      run.resumeThroughApi();
-    }
+    probe.waitForLines("blocked", 1);
+    run.pauseThroughApi();
+    run.resumeThroughApi();
     probe.openGate("resumed");
 
     run.waitUntilSucceeded();

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A cooperative task that an outage has disturbed is killed at its next safepoint. */
+/** Cooperative tasks during an outage of the coordinator or a stall of their worker. */
 class CooperativeOutageIT {
   private static final Duration OUTAGE = Duration.ofSeconds(24);
 
@@ -20,7 +20,7 @@ class CooperativeOutageIT {
   static final TestCluster cluster = new TestCluster("--coordinators", 1, "--workers", 2);
 
   @Test
-  void clientThatHasMissedItsDeadlineIsRerun() throws InterruptedException {
+  void outageMakesNoClientMissItsDeadline() throws InterruptedException {
     TaskProbe probe = cluster.createProbe();
     TestWorkflow workflow = cluster.createWorkflow();
     probe
@@ -63,10 +63,10 @@ class CooperativeOutageIT {
         workflow,
         "test",
         """
-        time.monotonic()
         task = freezeframe.connect(safepoints="cooperative")
         append_line("positions", f"{attempt} replied")
         wait_for_gate("stall")
+        append_line("logging", ""); print("x" * 1_000_000)
         task.set_state("stalled", True)
         append_line("positions", f"{attempt} counted")
         task.safepoint("row")
@@ -78,8 +78,9 @@ class CooperativeOutageIT {
     List<String> workerIds = cluster.listWorkers().stream().map(node -> node.id()).toList();
     workerIds.forEach(cluster::suspendNode);
     try {
-      Thread.sleep(Duration.ofSeconds(3));
       probe.openGate("stall");
+      probe.waitForLines("logging", 1);
+      Thread.sleep(Duration.ofSeconds(3));
     } finally {
       workerIds.forEach(cluster::resumeNode);
     }

@@ -3,7 +3,6 @@ package dev.freezeframe.integration;
 import static dev.freezeframe.fixture.JsonRows.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -18,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A pause changes no artifact, and reruns no task that cannot have noticed it. */
+/** A pause changes no artifact, and reruns only a task from which it cannot be hidden. */
 class FrozenTimeIT {
   /** The programs' own timeout, within which all of them start even on two cores. */
   private static final int LIMIT_SECONDS = 15;
@@ -46,7 +45,7 @@ class FrozenTimeIT {
   }
 
   @Test
-  void timeoutsInsideTasksChangeNoArtifact() throws Exception {
+  void timeoutsInsideTasksDoNotCountThePause() throws Exception {
     TimeoutPrograms.createCommands()
         .forEach(
             (name, command) -> {
@@ -61,10 +60,7 @@ class FrozenTimeIT {
     TestRun run = runWithPause(PAUSE_LENGTH);
 
     assertAllComplete(run);
-    JsonNode reruns = run.getStatus().path("extra_retries");
-    assertThat(formatRows(reruns, "count", "reason"))
-        .isNotEmpty()
-        .allMatch(row -> row.matches("1 stopped for \\d+\\.\\d+ s, and .+"));
+    assertNoReruns(run);
   }
 
   @Test
@@ -87,7 +83,7 @@ class FrozenTimeIT {
   }
 
   @Test
-  void tasksThatCannotNoticeAPauseAreNotRerun() throws Exception {
+  void toolsSleepersAndReceiversAreNotRerun() throws Exception {
     workflow.addTask("finished", probe.createCommand("python3 -c 'import time; time.time()'"));
     addQuietTask(
         "compile", "{ %s; %s; echo 'int x;'; } | cc -c -x c -".formatted(REPORT_READY, WORK));
@@ -125,7 +121,7 @@ class FrozenTimeIT {
   }
 
   @Test
-  void programInATaskCallIsJudgedLikeAnyOther() throws Exception {
+  void programsInTaskCallsAreNotRerun() throws Exception {
     addQuietTask(
         "python-receiver",
         "python3 -uc 'import freezeframe, zipfile; task = freezeframe.connect(); print();"
@@ -152,14 +148,61 @@ class FrozenTimeIT {
     TestRun run = runWithPause(Duration.ofSeconds(3));
 
     assertAllComplete(run);
-    assertThat(formatRows(run.getStatus().path("extra_retries"), "task", "count"))
-        .containsExactlyInAnyOrder(
-            "python-receiver 1", "static-receiver 1", "java-receiver 1", "java-safepoint 1");
+    assertNoReruns(run);
   }
 
-  /** A task with channels cannot defer a pause, so it might otherwise never finish. */
   @Test
-  void manyShortPausesRerunNoTaskWithChannelsThatOnlyReadsClocks() throws Exception {
+  void onPauseOverridesTheJudgement() throws Exception {
+    addQuietTask("rerun", REPORT_READY + "; " + WORK).onPause("rerun");
+    String traced =
+        "strace -o /dev/null sh -c '. $PROBE/library.sh; %s; %s'".formatted(REPORT_READY, WORK);
+    addQuietTask("default", traced);
+    addQuietTask("continue", traced).onPause("continue");
+
+    TestRun run = runWithPause(Duration.ofSeconds(3));
+
+    assertAllComplete(run);
+    assertThat(formatRows(run.getStatus().path("extra_retries"), "task", "count"))
+        .containsExactlyInAnyOrder("rerun 1", "default 1");
+  }
+
+  @Test
+  void taskThatStartsAfterAPauseAgreesWithItsSenderOnTheTime() throws Exception {
+    probe
+        .addPythonTask(
+            workflow,
+            "sender",
+            """
+            append_line("ready", "")
+            wait_for_gate("end")
+            freezeframe.connect().send("receiver", str(time.time()).encode())
+            """)
+        .sendsTo("receiver");
+    probe.addPythonTask(
+        workflow,
+        "receiver",
+        """
+            if attempt == 1:
+                append_line("ready", "")
+            send_time = float(freezeframe.connect().receive().payload)
+            append_line("delay", time.time() - send_time)
+            """);
+    TestRun run = workflow.submit();
+    probe.waitForLines("ready", 2);
+    run.pause();
+    Thread.sleep(Duration.ofSeconds(8));
+
+    run.runJson("restart", "receiver");
+    run.resumeThroughApi();
+    probe.waitForLines("receiver.starts", 2);
+    probe.openGate("end");
+
+    run.waitUntilSucceeded();
+    assertThat(Double.parseDouble(probe.readLines("delay").getFirst())).isBetween(-4.0, 4.0);
+  }
+
+  @Test
+  void manyShortPausesRerunNoTask() throws Exception {
     probe
         .addPythonTask(
             workflow,
@@ -171,7 +214,6 @@ class FrozenTimeIT {
         """)
         .sendsTo("receiver");
     workflow.addTask("receiver", probe.createCommand("wait_for_gate end"));
-    // Short pauses add up for the scripts of a task without channels only if they read a clock.
     workflow.addTask(
         "clock-free",
         probe.createCommand(
@@ -209,8 +251,8 @@ class FrozenTimeIT {
     addTask(taskId, command).inputs("work");
   }
 
-  private void addQuietTask(String taskId, String script) {
-    addTask(taskId, script + " && echo complete >$FREEZEFRAME_TASK");
+  private TestWorkflow.TaskBuilder addQuietTask(String taskId, String script) {
+    return addTask(taskId, script + " && echo complete >$FREEZEFRAME_TASK");
   }
 
   private TestRun runWithPause(Duration length, String... finishedTaskIds)

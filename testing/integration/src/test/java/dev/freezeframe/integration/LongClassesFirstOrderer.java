@@ -21,6 +21,7 @@ final class LongClassesFirstOrderer implements ClassOrderer {
           NinjaOptionsIT.class,
           ArtifactRepairIT.class,
           NinjaRebuildIT.class,
+          PausedDeadlinesIT.class,
           DisturbedAttemptIT.class,
           ActionCacheIT.class,
           SupersededOutputsIT.class,

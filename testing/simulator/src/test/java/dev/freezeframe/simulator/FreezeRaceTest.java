@@ -314,7 +314,7 @@ final class FreezeRaceTest {
   }
 
   @Test
-  void fourthAttemptOfADisturbedTaskDefersThePauseUntilItsEnd() {
+  void pauseStopsTheFourthAttemptOfADisturbedTask() {
     scenario.addTask(new Instruction.ArmTimer(), computeFor(10));
     scenario.startRun();
     for (int number = 1; number <= 3; number++) {
@@ -324,11 +324,10 @@ final class FreezeRaceTest {
       assertThat(scenario.getAttemptNumbers()).containsExactly(number + 1);
     }
 
-    scenario.executeCommand(createPause());
+    scenario.freezeRun();
 
-    assertThat(scenario.getMissingTasks()).isEqualTo(Map.of(0, Reason.PAUSE_DEFERRED));
-    scenario.awaitState(State.FROZEN);
-    assertThat(scenario.finishRun()).containsExactly(4);
+    assertThat(scenario.getMissingTasks()).isEmpty();
+    assertThat(scenario.finishRun()).containsExactly(5);
   }
 
   @Test

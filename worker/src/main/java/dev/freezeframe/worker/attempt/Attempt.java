@@ -100,7 +100,6 @@ public final class Attempt {
   private boolean sandboxCreated;
   private boolean commandStarted;
   private boolean hasExpiredWait;
-  private boolean launchedByStep;
   private boolean awaitsHeldSender;
   private boolean hasClosedBeforeCommit;
 
@@ -251,9 +250,6 @@ public final class Attempt {
     held = !mayAdvance();
     if (!held) {
       advanceStage();
-    } else if (isDeferringPause()) {
-      startCommandIfDue();
-      answerSafepointCalls();
     }
     if (held && isExecutingInPause()) {
       enforceTimeout();
@@ -264,7 +260,7 @@ public final class Attempt {
       updateDisturbancePolicy(execute.gate());
     }
     freeze.reconcileDesiredState(goal, getProcesses());
-    goalExecutes = goal instanceof FreezeControl.Execute || goal instanceof FreezeControl.Defer;
+    goalExecutes = goal instanceof FreezeControl.Execute;
     updateClock();
   }
 
@@ -282,7 +278,7 @@ public final class Attempt {
 
   /** Such an attempt is not frozen, so its timeout applies. */
   private boolean isExecutingInPause() {
-    return stage == Stage.EXECUTING && (isDeferringPause() || isRunningToSafepoint());
+    return stage == Stage.EXECUTING && isRunningToSafepoint();
   }
 
   /** The rest of a task can wait for a call that the pause holds, so that time does not count. */
@@ -357,27 +353,13 @@ public final class Attempt {
   private FreezeControl.Goal chooseGoal() {
     RunDirective directive = context.getDirective();
     if (directive.getMode() == RunDirective.Mode.PAUSED) {
-      return isDeferringPause()
-          ? new FreezeControl.Defer(breakpoints.getWatchedLabels())
-          : new FreezeControl.Freeze(getEpoch(), context.hasLease() && !assignment.getSuspended());
+      return new FreezeControl.Freeze(getEpoch(), context.hasLease() && !assignment.getSuspended());
     }
     if (mayAdvance()) {
       return new FreezeControl.Execute(
           new TaskEndpoint.Gate(getEpoch(), breakpoints.getWatchedLabels(), isStepping()));
     }
     return new FreezeControl.Hold(isSelected() && context.hasLease());
-  }
-
-  /** The end of a step and a lapsed lease stop any attempt, and later pauses then do too. */
-  private boolean isDeferringPause() {
-    return context.getDirective().getMode() == RunDirective.Mode.PAUSED
-        && assignment.getDefersPauses()
-        && !assignment.getSuspended()
-        && (stage == Stage.LAUNCHING || stage == Stage.EXECUTING)
-        && context.hasLease()
-        && !launchedByStep
-        && !breakpoints.isHeld()
-        && !freeze.wasEverStopped();
   }
 
   private FreezeControl.Processes getProcesses() {
@@ -428,7 +410,6 @@ public final class Attempt {
       setActivity(ActivityReport.Activity.WAITING_FOR_SLOT);
     } else if (evaluateBreakpoints(Location.Kind.BEFORE)) {
       enterStage(Stage.LAUNCHING, "nothing holds the attempt");
-      launchedByStep = isStepping();
       ports.execution().launchCommand(() -> postEvent(() -> sandboxCreated = true));
       setActivity(ActivityReport.Activity.EXECUTING);
     }
@@ -440,13 +421,16 @@ public final class Attempt {
    */
   private void startCommandIfDue() {
     if (stage == Stage.LAUNCHING && sandboxCreated && evaluateBreakpoints(Location.Kind.BEFORE)) {
+      ports
+          .execution()
+          .setRunPausedTime(Duration.ofMillis(context.getDirective().getPausedTimeMs()));
       enterStage(Stage.EXECUTING, "nothing holds the attempt");
       ports.endpoint().markLaunched();
     }
   }
 
   private void answerSafepointCalls() {
-    while (!safepointCalls.isEmpty() && (mayAdvance() || isDeferringPause())) {
+    while (!safepointCalls.isEmpty() && mayAdvance()) {
       SafepointCall call = safepointCalls.getFirst();
       if (!breakpoints.evaluateBreakpoints(
           location ->

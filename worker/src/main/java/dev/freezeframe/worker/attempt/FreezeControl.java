@@ -8,7 +8,6 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.MissingAttempt;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -36,9 +35,6 @@ final class FreezeControl {
   /** Acknowledge the epoch. Only if {@code mayExecute} may the task run on to its safepoint. */
   record Freeze(Epoch epoch, boolean mayExecute) implements Goal {}
 
-  /** Keep executing in spite of a pause, and be reported as missing. */
-  record Defer(Set<String> watchedLabels) implements Goal {}
-
   enum Processes {
     NOT_STARTED,
     LAUNCHING,
@@ -48,7 +44,6 @@ final class FreezeControl {
 
   private enum Stage {
     IDLE,
-    DEFERRING,
     AWAITING_SAFEPOINT,
     STOPPING,
     BLOCKED_BY_IO,
@@ -77,7 +72,6 @@ final class FreezeControl {
   /** The kernel has confirmed a stop, and nothing has continued a process since. */
   private boolean isStopConfirmed;
 
-  private boolean everStopped;
   private long freezeStartNanos;
   private long safepointNanos;
   private long stoppedNanos;
@@ -127,15 +121,6 @@ final class FreezeControl {
         resumeExecution(execute.gate());
       }
       case Hold hold -> closeGate(hold.mayExecute());
-      case Defer defer -> {
-        changeStage(Stage.DEFERRING);
-        openGate.ifPresent(
-            gate ->
-                openGate(
-                    new TaskEndpoint.Gate(gate.epoch(), defer.watchedLabels(), gate.stepping())));
-        thawPending = false;
-        thawProcesses();
-      }
       case Freeze freeze -> {
         closeGate(freeze.mayExecute());
         beginFreeze(freeze);
@@ -149,8 +134,8 @@ final class FreezeControl {
   }
 
   /**
-   * A debugger or an inspection can postpone a thaw, and a disturbed command is killed instead. So
-   * a closed gate opens only after the thaw, and no timeout advances until then.
+   * A debugger can postpone a thaw, and a disturbed command is killed instead. So a closed gate
+   * opens only after the thaw, and no timeout advances until then.
    */
   private void resumeExecution(TaskEndpoint.Gate gate) {
     boolean waitsForThaw =
@@ -193,11 +178,7 @@ final class FreezeControl {
   private void beginFreeze(Freeze freeze) {
     safepointNanos = thread.getNanoTime();
     switch (processes) {
-      case NOT_STARTED, GONE -> recordCut(freeze.epoch());
-      case LAUNCHING -> {
-        everStopped = true;
-        recordCut(freeze.epoch());
-      }
+      case NOT_STARTED, LAUNCHING, GONE -> recordCut(freeze.epoch());
       case PRESENT -> awaitSafepoint(freeze);
     }
   }
@@ -250,7 +231,6 @@ final class FreezeControl {
 
   private void stopProcesses(Runnable onStopped) {
     stopRequested = true;
-    everStopped = true;
     ports.execution().stopProcesses(onStopped);
   }
 
@@ -304,10 +284,6 @@ final class FreezeControl {
     return stage == Stage.AWAITING_SAFEPOINT && !stopRequested;
   }
 
-  boolean wasEverStopped() {
-    return everStopped;
-  }
-
   boolean isAcknowledged() {
     return stage == Stage.ACKNOWLEDGED;
   }
@@ -316,7 +292,6 @@ final class FreezeControl {
     switch (stage) {
       case ACKNOWLEDGED -> addAcknowledgement(report, budget);
       case AWAITING_SAFEPOINT -> addMissing(report, MissingAttempt.Reason.NOT_AT_SAFEPOINT);
-      case DEFERRING -> addMissing(report, MissingAttempt.Reason.PAUSE_DEFERRED);
       case BLOCKED_BY_IO -> addMissing(report, MissingAttempt.Reason.UNINTERRUPTIBLE_IO);
       case CONTINUED_EXTERNALLY -> addMissing(report, MissingAttempt.Reason.CONTINUED_EXTERNALLY);
 
@@ -366,6 +341,9 @@ final class FreezeControl {
           stage,
           nextStage,
           goal);
+    }
+    if ((stage == Stage.AWAITING_SAFEPOINT) != (nextStage == Stage.AWAITING_SAFEPOINT)) {
+      ports.execution().setRunningToSafepoint(nextStage == Stage.AWAITING_SAFEPOINT);
     }
     stage = nextStage;
   }

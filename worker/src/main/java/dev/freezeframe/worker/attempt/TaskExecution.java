@@ -3,6 +3,7 @@ package dev.freezeframe.worker.attempt;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Termination;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -49,6 +50,15 @@ public interface TaskExecution {
 
   /** Reports whether a pause holds a call of the task API. Any thread may call it. */
   default void setCallHeld(boolean held) {}
+
+  /**
+   * Precedes the start of the command. A task with channels sets its clocks back by the run's
+   * {@code pausedTime}, as the pauses have done to those of its peers.
+   */
+  default void setRunPausedTime(Duration pausedTime) {}
+
+  /** While it is {@code running}, a held call does not stop the processes. */
+  default void setRunningToSafepoint(boolean running) {}
 
   /** Kills the command and returns true if it is disturbed and not kept. Any thread may call it. */
   default boolean tryDiscardDisturbed() {

@@ -38,7 +38,7 @@ public final class ResultPurity {
   /** Returns an objection if a stop may have changed a result that its own run keeps. */
   public static Optional<String> inspectTermination(Termination termination) {
     return termination.getStoppedClockReader()
-        ? Optional.of("it was stopped while it could read a clock")
+        ? Optional.of("it may have noticed a stop or a stall of its worker")
         : Optional.empty();
   }
 

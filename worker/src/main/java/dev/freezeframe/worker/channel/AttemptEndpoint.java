@@ -62,9 +62,6 @@ public interface AttemptEndpoint {
    */
   void setLogFailureListener(Runnable listener);
 
-  /** Sets an action that precedes the reply to each receive that times out. It must not block. */
-  void setReceiveTimeoutListener(Runnable listener);
-
   /**
    * Reports whether a debugger keeps the task stopped, which holds the timeouts of its receivers.
    */

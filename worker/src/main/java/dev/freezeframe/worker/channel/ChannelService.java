@@ -176,11 +176,6 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
     }
 
     @Override
-    public void setReceiveTimeoutListener(Runnable listener) {
-      endpoint.setReceiveTimeoutListener(listener);
-    }
-
-    @Override
     public void setStoppedByDebugger(boolean stopped) {
       if (!destroyed) {
         loop.runAndWait(() -> endpoint.setStoppedByDebugger(stopped));

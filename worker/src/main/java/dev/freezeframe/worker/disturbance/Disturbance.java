@@ -3,7 +3,12 @@ package dev.freezeframe.worker.disturbance;
 /**
  * How stops can have changed what a command did.
  *
- * @param message names the length of the stops, the process and the mechanism
- * @param affectsSuccess false if the stops were short enough to leave only a failure in doubt
+ * @param message names the process and the mechanism
+ * @param affectsSuccess false if only a failure is in doubt
+ * @param mayHang whether the command may never end, because it has seen a timeout or a stop
  */
-public record Disturbance(String message, boolean affectsSuccess) {}
+public record Disturbance(String message, boolean affectsSuccess, boolean mayHang) {
+  public Disturbance(String message, boolean affectsSuccess) {
+    this(message, affectsSuccess, /* mayHang= */ false);
+  }
+}

@@ -57,8 +57,7 @@ final class WaitDecoder {
   }
 
   private boolean isJvmThread(int threadId) {
-    return process.getKind() == ProgramKind.JVM
-        && JVM_THREAD_NAME.matcher(process.readText("task/" + threadId + "/comm")).lookingAt();
+    return JVM_THREAD_NAME.matcher(process.readText("task/" + threadId + "/comm")).lookingAt();
   }
 
   private ThreadWait decodeThread(int threadId) {

@@ -1,5 +1,2 @@
-/**
- * Decides whether a stop can have changed the result of a command, from what procfs shows of its
- * stopped processes. In doubt, it has.
- */
+/** The delays of a command that virtual time cannot hide, and what an idle process waits for. */
 package dev.freezeframe.worker.disturbance;

@@ -7,6 +7,7 @@ import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import dev.freezeframe.worker.sandbox.StopListener;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -140,6 +141,18 @@ final class AttemptExecution implements TaskExecution {
   @Override
   public void setKeepsDisturbed(boolean keeps) {
     sandbox.ifPresent(launched -> launched.setKeepsDisturbed(keeps));
+  }
+
+  @Override
+  public void setRunPausedTime(Duration pausedTime) {
+    if (pausedTime.isPositive() && steps.hasChannels()) {
+      sandbox.ifPresent(launched -> launched.setClockOffset(pausedTime));
+    }
+  }
+
+  @Override
+  public void setRunningToSafepoint(boolean running) {
+    sandbox.ifPresent(launched -> launched.setRunningToSafepoint(running));
   }
 
   @Override

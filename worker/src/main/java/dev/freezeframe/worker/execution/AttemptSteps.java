@@ -15,7 +15,6 @@ import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.cache.ResultPurity;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
-import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.AllocationObserver;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
@@ -151,6 +150,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
   }
 
+  /** Valid from the launch. */
+  boolean hasChannels() {
+    return isSender || specification.getSenderNamesCount() > 0;
+  }
+
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
     launchNanos = System.nanoTime();
     diskUser.recordLaunch();
@@ -163,17 +167,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
             findRecorder()
                 .<SystemCallHandler>map(recorder -> recorder.includeObserver(allocations)),
             exitListener);
-    boolean hasChannels = isSender || specification.getSenderNamesCount() > 0;
-    boolean countsSuspicions = !hasChannels || !specification.getFollowsRepeatedDisturbances();
-    sandbox.setDelayPolicy(
-        new DelayPolicy(
-            findRecorder().isPresent(),
-            /* countsShortStops= */ !hasChannels,
-            countsSuspicions,
-            /* suspectsDescriptors= */ countsSuspicions,
-            hasChannels || specification.getMayPrecedeReceiver()));
+    sandbox.setPausePolicy(specification.getOnPause());
     log.setFlusher(sandbox::flushLog);
-    endpoint.setReceiveTimeoutListener(sandbox::recordReceiveTimeout);
     sandbox.setDebuggerStopListener(endpoint::setStoppedByDebugger);
     endpoint.markLaunched(sandbox::listProcesses);
     endpoint.setLogFailureListener(

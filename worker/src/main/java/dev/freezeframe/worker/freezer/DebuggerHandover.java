@@ -21,11 +21,16 @@ final class DebuggerHandover {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofNanos(100_000);
 
+  interface Listener {
+    void prepareHandover(int pid) throws IOException;
+  }
+
   private final TraceeSet tracees;
   private final ProcessTree tree;
   private final ProcessTable table;
   private final FallbackStop fallback;
   private final Debuggers debuggers;
+  private final Listener handoverListener;
   private final ReleasedThreads releasedThreads = new ReleasedThreads();
 
   /** The access that is in effect for each process that has been handed over. */
@@ -36,7 +41,9 @@ final class DebuggerHandover {
       ProcessTree tree,
       ProcessTable table,
       FallbackStop fallback,
-      Debuggers debuggers) {
+      Debuggers debuggers,
+      Listener handoverListener) {
+    this.handoverListener = handoverListener;
     this.tracees = tracees;
     this.tree = tree;
     this.table = table;
@@ -131,6 +138,7 @@ final class DebuggerHandover {
   private void releaseThreads(TrackedProcess process, Access access) throws IOException {
     fallback.abandonCgroup();
     waitForTraps(process);
+    handoverListener.prepareHandover(process.pid);
     List<TrackedThread> held = process.getThreads().stream().filter(TrackedThread::isHeld).toList();
     held.forEach(thread -> fallback.sendStop(process, thread));
     held.forEach(thread -> tracees.leaveToDebugger(thread.tracee.orElseThrow()));

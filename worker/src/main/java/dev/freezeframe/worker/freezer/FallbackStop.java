@@ -19,7 +19,6 @@ import java.util.Set;
 final class FallbackStop {
   private final ProcessTree tree;
   private final ProcessTable table;
-  private final Runnable signalListener;
   private final Set<Integer> signaledGroupIds = new HashSet<>();
 
   /** Absent once a debugger takes part, because it would wait forever for a frozen thread. */
@@ -28,16 +27,10 @@ final class FallbackStop {
   private boolean cgroupFreezing;
   private boolean signaled;
 
-  /** {@code signalListener} is called before the first signal. */
-  FallbackStop(
-      ProcessTree tree,
-      ProcessTable table,
-      Optional<CgroupFreezer> cgroup,
-      Runnable signalListener) {
+  FallbackStop(ProcessTree tree, ProcessTable table, Optional<CgroupFreezer> cgroup) {
     this.tree = tree;
     this.table = table;
     this.cgroup = cgroup;
-    this.signalListener = signalListener;
   }
 
   boolean hasSignaled() {
@@ -114,10 +107,7 @@ final class FallbackStop {
   }
 
   private void recordSignal(TrackedProcess process) {
-    if (!signaled) {
-      signaled = true;
-      signalListener.run();
-    }
+    signaled = true;
     process.stoppedByTask |= isStoppedByTask(process);
     process.signaled = !process.stoppedByTask;
   }
@@ -184,7 +174,7 @@ final class FallbackStop {
     thawCgroup();
   }
 
-  private void thawCgroup() throws IOException {
+  void thawCgroup() throws IOException {
     if (cgroupFreezing) {
       cgroup.orElseThrow().setFrozen(false);
       cgroupFreezing = false;

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.freezer;
 
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ThreadStatus;
+import dev.freezeframe.worker.tracer.StopHooks;
 import dev.freezeframe.worker.tracer.StoppedTask;
 import dev.freezeframe.worker.tracer.TaskThread;
 import dev.freezeframe.worker.tracer.Tracee;
@@ -65,13 +66,21 @@ final class Stop {
       ProcessTree tree,
       ProcessTable table,
       FallbackStop fallback,
-      Debuggers debuggers) {
+      Debuggers debuggers,
+      StopHooks hooks) {
     this.tracees = tracees;
     this.tree = tree;
     this.table = table;
     this.fallback = fallback;
     kernelWaits = new KernelWaits(table);
-    handover = new DebuggerHandover(tracees, tree, table, fallback, debuggers);
+    handover =
+        new DebuggerHandover(
+            tracees,
+            tree,
+            table,
+            fallback,
+            debuggers,
+            pid -> hooks.beforeHandover(describeTask(/* confirmed= */ true), pid));
   }
 
   DebuggerHandover getHandover() {
@@ -352,18 +361,32 @@ final class Stop {
     tracees.waitForTraps(seized, THAW_TRAP_TIMEOUT);
   }
 
-  StoppedTask describeTask(boolean confirmed) {
+  StoppedTask describeTask(boolean confirmed) throws IOException {
     List<Integer> pids = new ArrayList<>();
     List<TaskThread> untracedThreads = new ArrayList<>();
     for (TrackedProcess process : tree.getProcesses()) {
       pids.add(process.pid);
       for (TrackedThread thread : process.getThreads()) {
-        if (thread.isUntraced() && fallback.hasAffected(process)) {
+        if (thread.isUntraced()
+            && fallback.hasAffected(process)
+            && !thread.id.readStatus(table).hasExited()) {
           untracedThreads.add(thread.id);
         }
       }
     }
+    if (untracedThreads.isEmpty()) {
+      // Nothing depends on the cgroup any more, in which a held thread could execute no call.
+      fallback.thawCgroup();
+    }
     return new StoppedTask(tracees, pids, confirmed, untracedThreads, fallback.hasSignaled());
+  }
+
+  /** Returns the processes that the thaw continues with SIGCONT, parents first. */
+  List<Integer> listSignaledPids() {
+    return tree.getProcesses().stream()
+        .filter(process -> process.signaled)
+        .map(process -> process.pid)
+        .toList();
   }
 
   /** Undoes everything but the tracing. */

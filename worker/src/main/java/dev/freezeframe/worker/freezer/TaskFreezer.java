@@ -5,11 +5,9 @@ import dev.freezeframe.worker.freezer.Debuggers.Debugger;
 import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ProcessTreeReader;
-import dev.freezeframe.worker.tracer.ProgramTraits;
 import dev.freezeframe.worker.tracer.StopHooks;
 import dev.freezeframe.worker.tracer.StoppedTask;
 import dev.freezeframe.worker.tracer.TaskThread;
-import dev.freezeframe.worker.tracer.ThawPolicy;
 import dev.freezeframe.worker.tracer.TraceeSet;
 import dev.freezeframe.worker.tracer.TracerThread;
 import java.io.Closeable;
@@ -18,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -60,14 +57,6 @@ public final class TaskFreezer implements Closeable {
     void onContinued();
   }
 
-  /**
-   * The result of {@link #prepareThaw}.
-   *
-   * @param canThaw false if the tracer thread is blocked, so that only a kill can end the stop
-   * @param extendedThreadIds the threads whose sleeps exclude the stop
-   */
-  public record Examination(boolean canThaw, Set<Integer> extendedThreadIds) {}
-
   private interface Step<T> {
     T runStep() throws IOException;
   }
@@ -75,10 +64,9 @@ public final class TaskFreezer implements Closeable {
   private final RootSource rootSource;
   private final Optional<CgroupFreezer> cgroup;
   private final StopHooks hooks;
-  private final TracerThread thread = new TracerThread(this::pollTracees);
+  private final TracerThread thread = new TracerThread(this::pollTracees, this::notifyClose);
   private final TraceeSet tracees;
   private volatile Optional<Stop> currentStop = Optional.empty();
-  private volatile boolean signaled;
 
   /** Only the tracer thread uses these. */
   private final ProcessTable table = new ProcessTable();
@@ -100,13 +88,12 @@ public final class TaskFreezer implements Closeable {
   public TaskFreezer(
       RootSource rootSource,
       Optional<CgroupFreezer> cgroup,
-      ProgramTraits traits,
       AttachmentCounter attachments,
       StopHooks hooks) {
     this.rootSource = rootSource;
     this.cgroup = cgroup;
     this.hooks = hooks;
-    tracees = new TraceeSet(this::listPids, traits, attachments, hooks, thread::hasRequest);
+    tracees = new TraceeSet(attachments, hooks, thread::hasRequest);
   }
 
   /** Starts the tracer thread, so that a stop need not. */
@@ -134,22 +121,21 @@ public final class TaskFreezer implements Closeable {
         });
   }
 
+  private void notifyClose() {
+    hooks.afterClose();
+  }
+
   private Stop createStop() {
     var tree =
         new ProcessTree(
             rootSource, tracees, reader, hooks, pid -> debuggers.findAccess(pid) != Access.NONE);
-    var fallback = new FallbackStop(tree, table, cgroup, () -> signaled = true);
-    return new Stop(tracees, tree, table, fallback, debuggers);
+    var fallback = new FallbackStop(tree, table, cgroup);
+    return new Stop(tracees, tree, table, fallback, debuggers, hooks);
   }
 
   /** Returns whether a stop has begun and not ended, as far as the tracer thread has come. */
   public boolean isStopped() {
     return currentStop.isPresent();
-  }
-
-  /** Returns whether SIGSTOP has been used since the last thaw, which the task can notice. */
-  public boolean hasSignaled() {
-    return signaled;
   }
 
   /** Returns the ID of a thread whose uninterruptible sleep delays the stop. */
@@ -185,31 +171,32 @@ public final class TaskFreezer implements Closeable {
         });
   }
 
-  /** Judges the call of every thread before a thaw. A failure counts as an interruption. */
-  public CompletableFuture<Examination> prepareThaw(ThawPolicy policy) {
-    var unexamined = new Examination(/* canThaw= */ true, Set.of());
-    return submitStep(unexamined, () -> currentStop.isPresent() ? examineCalls(policy) : unexamined)
+  /**
+   * Judges the call of every thread before a thaw. A failure counts as an interruption. The result
+   * is false if the tracer thread is blocked, so that only a kill can end the stop.
+   */
+  public CompletableFuture<Boolean> prepareThaw() {
+    return submitStep(true, () -> currentStop.isEmpty() || examineCalls())
         .orTimeout(EXAMINATION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .exceptionally(
             failure -> {
               recordFailure(failure);
-              return new Examination(!(failure instanceof TimeoutException), Set.of());
+              return !(failure instanceof TimeoutException);
             });
   }
 
-  private Examination examineCalls(ThawPolicy policy) throws IOException {
+  private boolean examineCalls() throws IOException {
     Stop stop = currentStop.orElseThrow();
     listener = Optional.empty();
     stop.prepareThaw();
     StoppedTask task = stop.describeTask(reportedCalls.isPresent());
     hooks.beforeThaw(task);
-    return new Examination(
-        /* canThaw= */ true, tracees.examineCalls(task.untracedThreads(), policy));
+    tracees.examineCalls(task.untracedThreads());
+    return true;
   }
 
   /** Lets the threads continue. The result completes once the held ones have been released. */
   public CompletableFuture<Boolean> thaw() {
-    signaled = false;
     return submitStep(
         false,
         () -> {
@@ -232,10 +219,14 @@ public final class TaskFreezer implements Closeable {
   }
 
   private void releaseTask(Stop stop, boolean confirmed) throws IOException {
+    StoppedTask task = stop.describeTask(confirmed);
     try {
-      hooks.beforeRelease(stop.describeTask(confirmed));
+      hooks.beforeRelease(task);
     } finally {
       stop.endStop();
+    }
+    if (task.signaled()) {
+      hooks.afterContinue(task, stop.listSignaledPids());
     }
   }
 
@@ -425,14 +416,6 @@ public final class TaskFreezer implements Closeable {
     pollDelayNanos =
         Math.clamp(pollDelayNanos * 2, MIN_POLL_DELAY.toNanos(), MAX_POLL_DELAY.toNanos());
     return pollDelayNanos;
-  }
-
-  private List<Integer> listPids() {
-    try {
-      return new ProcessTable().listTrees(rootSource.listRootPids());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private <T> CompletableFuture<T> submitStep(T closedResult, Step<T> step) {

@@ -1,7 +1,6 @@
 package dev.freezeframe.worker.linux;
 
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts the requests of one filter's processes to attach with {@code ptrace}. Thread-safe. */
@@ -14,16 +13,10 @@ public final class AttachmentCounter {
           SystemCall.PTRACE.getNumber(), 0, List.of(PTRACE_ATTACH, PTRACE_SEIZE));
 
   private final AtomicLong requestCount = new AtomicLong();
-  private volatile boolean counting;
 
-  /** Must be called once {@code filter} is in effect. */
-  public void recordFilter(SeccompFilter filter) {
-    counting = filter.hasRule(RULE);
-  }
-
-  /** Returns nothing if no filter reports the requests. Each counts before it executes. */
-  public OptionalLong findRequestCount() {
-    return counting ? OptionalLong.of(requestCount.get()) : OptionalLong.empty();
+  /** Each request counts before it executes, if a filter reports it. */
+  public long getRequestCount() {
+    return requestCount.get();
   }
 
   void inspectCall(SeccompListener listener) {

@@ -29,7 +29,7 @@ public final class InterruptedCalls {
   /** The calls that the filter must report. */
   public static final List<SeccompFilter.Rule> RULES =
       List.of(
-          new SeccompFilter.Rule(RT_SIGACTION, 0, List.of()),
+          new SeccompFilter.Rule(RT_SIGACTION, 0, List.of()).withPointer(1),
           new SeccompFilter.Rule(RT_SIGRETURN, 0, List.of()));
 
   private static final long EINTR_RESULT = -4;
@@ -37,8 +37,8 @@ public final class InterruptedCalls {
   private static final long SA_RESTART = 0x10000000;
 
   // The layout of the kernel's struct sigaction, which starts with the handler.
-  private static final int FLAGS_OFFSET = 8;
-  private static final int RESTORER_OFFSET = 16;
+  private static final int FLAGS_INDEX = 1;
+  private static final int RESTORER_INDEX = 2;
 
   // From the stack pointer of rt_sigreturn to the saved general registers.
   private static final int X86_REGISTERS_OFFSET = 40;
@@ -71,8 +71,6 @@ public final class InterruptedCalls {
 
   private final SeccompListener listener;
   private final CallClassifier classifier;
-  private final ProcessMemory memory = new ProcessMemory();
-  private final ProcessTable table = new ProcessTable();
 
   /**
    * The {@code sa_restorer} of each handler that can fail a call. That address identifies a program
@@ -102,7 +100,7 @@ public final class InterruptedCalls {
       return false;
     }
     if (listener.getNumber() == RT_SIGACTION) {
-      recordHandler();
+      recordNewHandler();
       return true;
     }
     if (listener.getNumber() != RT_SIGRETURN) {
@@ -125,18 +123,22 @@ public final class InterruptedCalls {
         || (hasForeignArchitecture && listener.getInterruptedCallCount() > restartCount);
   }
 
-  private void recordHandler() {
+  /** Records the kernel's {@code struct sigaction}, also one from before the filter. */
+  public void recordHandler(long[] action) {
+    if (Long.compareUnsigned(action[0], SIG_IGN) > 0 && (action[FLAGS_INDEX] & SA_RESTART) == 0) {
+      interruptingRestorers.add(SystemCall.isX86() ? action[RESTORER_INDEX] : 0);
+    }
+  }
+
+  private void recordNewHandler() {
     long address = listener.getArgument(1);
     if (address == 0) {
       return;
     }
     try {
-      ByteBuffer action =
-          memory.readBytes(listener.getThreadId(), address, RESTORER_OFFSET + Long.BYTES);
-      if (Long.compareUnsigned(action.getLong(0), SIG_IGN) > 0
-          && (action.getLong(FLAGS_OFFSET) & SA_RESTART) == 0) {
-        interruptingRestorers.add(SystemCall.isX86() ? action.getLong(RESTORER_OFFSET) : 0);
-      }
+      recordHandler(
+          ProcessMemory.getThreadInstance()
+              .readLongs(listener.getThreadId(), address, RESTORER_INDEX + 1));
     } catch (ErrnoException _) {
       // Either the call fails too, or the signal frames of the process are unreadable as well.
     }
@@ -157,10 +159,15 @@ public final class InterruptedCalls {
   /** Restarts the call to which the frame returns if the result is {@link Cause#FILTER}. */
   private Cause restartX86Call(long stackPointer) throws IOException {
     int threadId = listener.getThreadId();
-    long restorer = memory.readBytes(threadId, stackPointer - Long.BYTES, Long.BYTES).getLong();
+    long restorer =
+        ProcessMemory.getThreadInstance()
+            .readBytes(threadId, stackPointer - Long.BYTES, Long.BYTES)
+            .getLong();
     long registersAddress = stackPointer + X86_REGISTERS_OFFSET;
     LongBuffer registers =
-        memory.readBytes(threadId, registersAddress, (RIP_INDEX + 1) * Long.BYTES).asLongBuffer();
+        ProcessMemory.getThreadInstance()
+            .readBytes(threadId, registersAddress, (RIP_INDEX + 1) * Long.BYTES)
+            .asLongBuffer();
     long returnAddress = registers.get(RIP_INDEX);
     // The syscall instruction leaves its return address in rcx.
     if (!interruptingRestorers.contains(restorer)
@@ -170,7 +177,9 @@ public final class InterruptedCalls {
     }
     long callAddress = returnAddress - SYSCALL_INSTRUCTION_BYTES;
     OptionalInt number =
-        decodeNumber(memory.readBytes(threadId, callAddress - Long.BYTES, Long.BYTES));
+        decodeNumber(
+            ProcessMemory.getThreadInstance()
+                .readBytes(threadId, callAddress - Long.BYTES, Long.BYTES));
     if (number.isEmpty()) {
       return Cause.EITHER;
     }
@@ -180,9 +189,14 @@ public final class InterruptedCalls {
             : classifier.findCause(
                 number.getAsInt(),
                 Arrays.stream(X86_ARGUMENT_INDEXES).mapToLong(registers::get).toArray());
+    if (cause == Cause.CALL) {
+      cause = listener.getInterceptor().findInterruptionCause(number.getAsInt());
+    }
     if (cause == Cause.FILTER) {
-      memory.writeLong(threadId, registersAddress + RAX_INDEX * Long.BYTES, number.getAsInt());
-      memory.writeLong(threadId, registersAddress + RIP_INDEX * Long.BYTES, callAddress);
+      ProcessMemory.getThreadInstance()
+          .writeLong(threadId, registersAddress + RAX_INDEX * Long.BYTES, number.getAsInt());
+      ProcessMemory.getThreadInstance()
+          .writeLong(threadId, registersAddress + RIP_INDEX * Long.BYTES, callAddress);
       restartCount++;
     }
     return cause;
@@ -212,7 +226,7 @@ public final class InterruptedCalls {
   /** The result has replaced the call's first argument, so it cannot be restarted. */
   private Cause classifyAarch64Call(long stackPointer) throws IOException {
     long[] registers = new long[AARCH64_NUMBER_INDEX + 1];
-    memory
+    ProcessMemory.getThreadInstance()
         .readBytes(
             listener.getThreadId(),
             stackPointer + AARCH64_REGISTERS_OFFSET,
@@ -233,7 +247,7 @@ public final class InterruptedCalls {
   private long readStackPointer() throws IOException {
     while (listener.isCallPending()) {
       List<String> fields =
-          List.of(table.readText(listener.getThreadId(), "syscall").split(" ", -1));
+          List.of(new ProcessTable().readText(listener.getThreadId(), "syscall").split(" ", -1));
       if (fields.size() > 2) {
         return Long.decode(fields.get(fields.size() - 2));
       }

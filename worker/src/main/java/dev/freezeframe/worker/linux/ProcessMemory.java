@@ -19,12 +19,20 @@ public final class ProcessMemory {
   /** Holds most paths. */
   private static final int FIRST_READ_BYTES = 256;
 
+  private static final ThreadLocal<ProcessMemory> INSTANCES =
+      ThreadLocal.withInitial(ProcessMemory::new);
+
   private final Arena arena = Arena.ofAuto();
   private final MemorySegment buffer = arena.allocate(PATH_MAX, Long.BYTES);
   private final byte[] text = new byte[PATH_MAX];
 
   /** The local and the remote {@code struct iovec}. */
   private final MemorySegment vectors = arena.allocate(JAVA_LONG, 4);
+
+  /** Returns an instance that only the calling thread may use. */
+  public static ProcessMemory getThreadInstance() {
+    return INSTANCES.get();
+  }
 
   /** Returns at most {@link #PATH_MAX} bytes of a string. Invalid UTF-8 becomes U+FFFD. */
   public String readString(int threadId, long address) throws ErrnoException {
@@ -53,6 +61,19 @@ public final class ProcessMemory {
   public void writeLong(int threadId, long address, long value) throws ErrnoException {
     buffer.set(JAVA_LONG, 0, value);
     transferBytes(SystemCall.PROCESS_VM_WRITEV, threadId, address, 0, Long.BYTES);
+  }
+
+  public long[] readLongs(int threadId, long address, int count) throws ErrnoException {
+    transferBytes(SystemCall.PROCESS_VM_READV, threadId, address, 0, count * Long.BYTES);
+    long[] values = new long[count];
+    MemorySegment.copy(buffer, JAVA_LONG, 0, values, 0, count);
+    return values;
+  }
+
+  /** Writes at most {@link #PATH_MAX} bytes. */
+  public void writeLongs(int threadId, long address, long... values) throws ErrnoException {
+    MemorySegment.copy(values, 0, buffer, JAVA_LONG, 0, values.length);
+    transferBytes(SystemCall.PROCESS_VM_WRITEV, threadId, address, 0, values.length * Long.BYTES);
   }
 
   /** {@code offset} applies to both {@code address} and the buffer. */

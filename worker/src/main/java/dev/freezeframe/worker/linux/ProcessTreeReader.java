@@ -47,13 +47,20 @@ public final class ProcessTreeReader {
   public boolean isSleepingInExec(int pid) {
     try {
       return readFile(
-          "/proc/" + pid + "/syscall",
-          file -> buffer.readText(file, 0).startsWith(EXEC_PREFIX),
-          false);
+              "/proc/" + pid + "/syscall",
+              file -> buffer.readText(file, 0).startsWith(EXEC_PREFIX),
+              false)
+          // A call that waits for a seccomp listener, or for the end of a stop, has not begun.
+          && readFile(
+              "/proc/" + pid + "/wchan", file -> isInsideCall(buffer.readText(file, 0)), false);
     } catch (ErrnoException _) {
       // The file needs the permission to trace the process.
       return false;
     }
+  }
+
+  private static boolean isInsideCall(String kernelFunction) {
+    return !kernelFunction.contains("seccomp") && !kernelFunction.endsWith("_stop");
   }
 
   private <T> T readFile(String fileName, FileParser<T> parser, T goneResult)

@@ -63,6 +63,36 @@ public final class Registers {
     return values[RSP];
   }
 
+  public long getInstructionPointer() {
+    return values[RIP];
+  }
+
+  /**
+   * Returns the number of the call with the upper half of its register, which the kernel ignores
+   * but keeps across a restart.
+   */
+  public long getTaggedCallNumber() {
+    return values[ORIG_RAX];
+  }
+
+  public Registers withTaggedCallNumber(long taggedNumber) {
+    return withValue(ORIG_RAX, taggedNumber);
+  }
+
+  public Registers withInstructionPointer(long address) {
+    return withValue(RIP, address);
+  }
+
+  public Registers withArgument(int index, long value) {
+    return withValue(ARGUMENT_INDEXES.get(index), value);
+  }
+
+  private Registers withValue(int index, long value) {
+    long[] copy = values.clone();
+    copy[index] = value;
+    return new Registers(copy);
+  }
+
   /** Returns registers with which a restart of the current call executes {@code call}. */
   public Registers withCall(BlockingCall call) {
     long[] copy = values.clone();

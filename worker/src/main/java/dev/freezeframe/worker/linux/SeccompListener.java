@@ -11,12 +11,35 @@ import java.lang.foreign.MemorySegment;
  * describe the last one received. See {@code seccomp_unotify(2)}. Not thread-safe.
  */
 public final class SeccompListener {
+  /** Shares a listener with its handler, since a process can have only one. */
+  public interface Interceptor {
+    Interceptor NONE = new Interceptor() {};
+
+    /** Returns whether the handler has not asked for the current call, which it then never sees. */
+    default boolean isOwnCall(SeccompListener listener) {
+      return false;
+    }
+
+    /** Returns whether it will answer the current call, which would otherwise continue. */
+    default boolean tryTakeCall(SeccompListener listener) {
+      return false;
+    }
+
+    /** A signal or a stop has withdrawn a call that was not received yet. */
+    default void recordInterruptedCall() {}
+
+    /** Judges an {@code EINTR} of a call that the handler has not asked for. */
+    default InterruptedCalls.Cause findInterruptionCause(int number) {
+      return InterruptedCalls.Cause.CALL;
+    }
+  }
+
   private static final long IOCTL_RECEIVE = 0xC0502100L;
-  private static final long IOCTL_SEND = 0xC0182101L;
-  private static final long IOCTL_ID_VALID = 0x40082102L;
+  static final long IOCTL_SEND = 0xC0182101L;
+  static final long IOCTL_ID_VALID = 0x40082102L;
   private static final long IOCTL_SET_FLAGS = 0x40082104L;
   private static final int FLAG_SYNC_WAKE_UP = 1;
-  private static final long RESPONSE_CONTINUE = 1L << 32;
+  static final long RESPONSE_CONTINUE = 1L << 32;
   private static final long RESPONSE_ENOSYS = Integer.toUnsignedLong(-38);
 
   /** In earlier kernels, {@link #IOCTL_RECEIVE} does not return when the last process exits. */
@@ -24,11 +47,12 @@ public final class SeccompListener {
 
   // The layout of struct seccomp_notif, which starts with its ID.
   private static final int NOTIFICATION_BYTES = 80;
-  private static final int THREAD_ID_OFFSET = 8;
-  private static final int DATA_OFFSET = 16;
+  static final int THREAD_ID_OFFSET = 8;
+  static final int DATA_OFFSET = 16;
 
   private final Descriptor descriptor;
   private final AttachmentCounter attachments;
+  private final Interceptor interceptor;
   private final Arena arena = Arena.ofAuto();
   private final MemorySegment notification = arena.allocate(NOTIFICATION_BYTES, Long.BYTES);
 
@@ -45,7 +69,9 @@ public final class SeccompListener {
   private boolean hasReceivedCall;
   private long interruptedCallCount;
 
-  public SeccompListener(Descriptor descriptor, AttachmentCounter attachments) {
+  public SeccompListener(
+      Descriptor descriptor, AttachmentCounter attachments, Interceptor interceptor) {
+    this.interceptor = interceptor;
     this.attachments = attachments;
     this.descriptor = descriptor;
     pollRequest = arena.allocateFrom(JAVA_INT, descriptor.getNumber(), Descriptor.POLLIN);
@@ -53,8 +79,23 @@ public final class SeccompListener {
     SystemCall.IOCTL.tryInvoke(descriptor.getNumber(), IOCTL_SET_FLAGS, FLAG_SYNC_WAKE_UP);
   }
 
+  /** Leaves each caller on its own CPU, which suits many processes that compute between calls. */
+  public void disableSynchronousWakeups() {
+    SystemCall.IOCTL.tryInvoke(descriptor.getNumber(), IOCTL_SET_FLAGS, 0);
+  }
+
   /** Blocks until a call arrives. Returns false once no process has the filter. */
   public boolean receiveCall() {
+    while (receiveAnyCall()) {
+      if (!interceptor.isOwnCall(this)) {
+        return true;
+      }
+      continueCall();
+    }
+    return false;
+  }
+
+  private boolean receiveAnyCall() {
     if (RECEIVE_DETECTS_EXIT && tryReceiveCall()) {
       return true;
     }
@@ -76,8 +117,7 @@ public final class SeccompListener {
    * whatever was read from the caller since {@link #receiveCall} may be wrong.
    */
   public boolean continueCall() {
-
-    return sendResponse(response);
+    return interceptor.tryTakeCall(this) || sendResponse(response);
   }
 
   /** Like {@link #continueCall}, but the call fails as if the kernel did not have it. */
@@ -101,6 +141,15 @@ public final class SeccompListener {
     return words[0];
   }
 
+  /** Returns a copy of the last call, which another thread can answer. */
+  public SeccompCall copyCall() {
+    return new SeccompCall(descriptor, words.clone(), hasNativeArchitecture());
+  }
+
+  Interceptor getInterceptor() {
+    return interceptor;
+  }
+
   public int getThreadId() {
     return getInteger(THREAD_ID_OFFSET);
   }
@@ -122,7 +171,11 @@ public final class SeccompListener {
     return (int) (words[offset / Long.BYTES] >>> (offset % Long.BYTES * Byte.SIZE));
   }
 
-  private boolean tryReceiveCall() {
+  /**
+   * Returns false if a signal has withdrawn the call. Blocks unless the descriptor has been
+   * readable since the last invocation.
+   */
+  public boolean tryReceiveCall() {
     // A repetition after a failure could block forever unless RECEIVE_DETECTS_EXIT.
     if (Libc.invokeSystemCall(
             SystemCall.IOCTL.getNumber(),
@@ -140,7 +193,10 @@ public final class SeccompListener {
       // The kernel requires a zeroed buffer.
       notification.setAtIndex(JAVA_LONG, index, 0);
     }
-    interruptedCallCount += hasReceivedCall ? getId() - expectedId : 0;
+    if (hasReceivedCall && getId() != expectedId) {
+      interruptedCallCount += getId() - expectedId;
+      interceptor.recordInterruptedCall();
+    }
     hasReceivedCall = true;
     response.set(JAVA_LONG, 0, getId());
     attachments.inspectCall(this);

@@ -30,6 +30,8 @@ public final class SpawnActions {
   private static final int CAP_SYS_ADMIN = 21;
   private static final int CAP_SYS_PTRACE = 19;
   private static final int PR_SET_PDEATHSIG = 1;
+  private static final int CAP_SYS_TIME = 25;
+  private static final int PR_CAPBSET_DROP = 24;
   private static final int PR_SET_NO_NEW_PRIVS = 38;
   private static final int PR_CAP_AMBIENT = 47;
   private static final int PR_CAP_AMBIENT_RAISE = 2;
@@ -145,6 +147,16 @@ public final class SpawnActions {
         CAP_SYS_PTRACE,
         0,
         0);
+  }
+
+  /**
+   * Keeps the programs that the process executes from setting the host's clock. It fails without
+   * {@code CAP_SETPCAP}, which an ordinary user lacks along with {@code CAP_SYS_TIME}.
+   */
+  public void tryDropClockCapability() {
+    chain.addUncheckedCall(
+        SystemCall.FUNCTION,
+        SystemCall.PRCTL.prependNumber(PR_CAPBSET_DROP, CAP_SYS_TIME, 0, 0, 0));
   }
 
   /** Ignores a failure, which the action that needs {@code directory} reports. */

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +36,7 @@ record HandlerThreads(DescriptorKeeper listeners) {
    *     closed
    */
   record Connection(
-      SeccompFilter filter,
-      Descriptor socket,
-      CompletableFuture<Boolean> listenerReceived,
-      AttachmentCounter attachments)
+      SeccompFilter filter, Descriptor socket, CompletableFuture<Boolean> listenerReceived)
       implements AutoCloseable {
     @Override
     public void close() {
@@ -47,24 +45,36 @@ record HandlerThreads(DescriptorKeeper listeners) {
   }
 
   Connection startHandler(SystemCallHandler handler) throws IOException {
+    return startHandler(
+        handler, handler.getFilter(), new AttachmentCounter(), SeccompListener.Interceptor.NONE);
+  }
+
+  /** {@code filter} has the rules of both {@code handler} and {@code interceptor}. */
+  Connection startHandler(
+      SystemCallHandler handler,
+      SeccompFilter filter,
+      AttachmentCounter attachments,
+      SeccompListener.Interceptor interceptor)
+      throws IOException {
     Descriptor.Pipe sockets = DescriptorSockets.createPair();
     var listenerReceived = new CompletableFuture<Boolean>();
-    var attachments = new AttachmentCounter();
+    Function<Descriptor, SeccompListener> factory =
+        descriptor -> new SeccompListener(descriptor, attachments, interceptor);
     try {
-      THREADS.execute(() -> runHandler(handler, sockets.readEnd(), listenerReceived, attachments));
+      THREADS.execute(() -> runHandler(handler, sockets.readEnd(), listenerReceived, factory));
     } catch (OutOfMemoryError e) {
       // The JVM reports a limit on processes in this way.
       sockets.close();
       throw new IOException("cannot create a thread: " + e.getMessage(), e);
     }
-    return new Connection(handler.getFilter(), sockets.writeEnd(), listenerReceived, attachments);
+    return new Connection(filter, sockets.writeEnd(), listenerReceived);
   }
 
   private void runHandler(
       SystemCallHandler handler,
       Descriptor socket,
       CompletableFuture<Boolean> listenerReceived,
-      AttachmentCounter attachments) {
+      Function<Descriptor, SeccompListener> factory) {
     // A handler preempts tasks, but no thread of a freeze. At the tasks' idle priority it could
     // starve inside Java code, and every safepoint of the JVM would wait for it.
     SchedulingPolicy.BATCH.tryApply(0);
@@ -72,7 +82,6 @@ record HandlerThreads(DescriptorKeeper listeners) {
     try (socket) {
       listener = DescriptorSockets.receiveDescriptor(socket);
       if (listener.isPresent()) {
-        attachments.recordFilter(handler.getFilter());
         listeners.addDescriptor(listener.get());
       }
     } catch (ErrnoException e) {
@@ -80,16 +89,16 @@ record HandlerThreads(DescriptorKeeper listeners) {
     } finally {
       listenerReceived.complete(listener.isPresent());
     }
-    listener.ifPresent(descriptor -> handleCalls(handler, descriptor, attachments));
+    listener.ifPresent(descriptor -> handleCalls(handler, descriptor, factory.apply(descriptor)));
   }
 
   private void handleCalls(
-      SystemCallHandler handler, Descriptor listener, AttachmentCounter attachments) {
+      SystemCallHandler handler, Descriptor descriptor, SeccompListener listener) {
     try {
-      handler.handleCalls(new SeccompListener(listener, attachments));
+      handler.handleCalls(listener);
     } finally {
-      listeners.removeDescriptor(listener);
-      listener.close();
+      listeners.removeDescriptor(descriptor);
+      descriptor.close();
     }
   }
 }

@@ -1,8 +1,8 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.disturbance.DelayPolicy;
+import dev.freezeframe.protocol.OnPause;
+import dev.freezeframe.worker.disturbance.DelayRecord;
 import dev.freezeframe.worker.disturbance.Disturbance;
-import dev.freezeframe.worker.disturbance.KnownProgramTraits;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
 import dev.freezeframe.worker.freezer.TaskFreezer;
 import dev.freezeframe.worker.linux.AttachmentCounter;
@@ -13,7 +13,7 @@ import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.WaitStatus;
-import dev.freezeframe.worker.tracer.StopHooks;
+import dev.freezeframe.worker.time.VirtualTime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -40,8 +41,6 @@ final class LinuxSandbox implements Sandbox {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration BLOCKED_CALL_POLL_INTERVAL = Duration.ofMillis(10);
-
-  private static final int SIGNAL_EXIT_CODE_BASE = 128;
 
   /** Phases follow each other in this order, and {@code STARTED} can be skipped. */
   private enum Phase {
@@ -72,7 +71,11 @@ final class LinuxSandbox implements Sandbox {
   private final SchedulingPolicy policy;
   private final TaskFreezer freezer;
   private final TracingHold tracingHold;
-  private final StopInspector inspector;
+  private final VirtualTime time;
+  private final VirtualTimeHooks hooks;
+  private final DelayRecord delays = new DelayRecord();
+  private final DiscardControl discards;
+  private final HeldCallStop heldCallStop;
   private final Consumer<SandboxExit> exitListener;
   private final CompletableFuture<Boolean> commandStarted = new CompletableFuture<>();
   private final CompletableFuture<Boolean> exited = new CompletableFuture<>();
@@ -88,19 +91,20 @@ final class LinuxSandbox implements Sandbox {
   private Optional<StopListener> stopListener = Optional.empty();
 
   /** Present from the preparation of a thaw until that thaw, or until the next stop request. */
-  private Optional<CompletableFuture<TaskFreezer.Examination>> examination = Optional.empty();
+  private Optional<CompletableFuture<Boolean>> examination = Optional.empty();
 
   private Optional<BackgroundMonitor> backgroundMonitor = Optional.empty();
 
   /** What the sandbox reports if the worker kills it. */
   private SandboxExit killedExit = new SandboxExit.Signaled(Signal.KILL.getNumber());
 
-  private volatile Optional<Disturbance> disturbance = Optional.empty();
-
   /** The untagged orphans that existed before the command started, and so are not its own. */
   private List<Integer> foreignOrphanPids = List.of();
 
   private Optional<Runnable> thawListener = Optional.empty();
+  private volatile OptionalLong abandonedCallNanos = OptionalLong.empty();
+  private Duration clockOffset = Duration.ZERO;
+  private Optional<CompletableFuture<Boolean>> clockPreparation = Optional.empty();
   private boolean startRequested;
   private boolean killRequested;
   private int pendingThawCount;
@@ -115,6 +119,7 @@ final class LinuxSandbox implements Sandbox {
       SchedulingPolicy policy,
       Optional<CgroupFreezer> cgroupFreezer,
       AttachmentCounter attachments,
+      VirtualTime time,
       Consumer<SandboxExit> exitListener) {
     this.supervisor = supervisor;
     this.attacher = attacher;
@@ -123,17 +128,11 @@ final class LinuxSandbox implements Sandbox {
     this.setup = setup;
     this.policy = policy;
     this.exitListener = exitListener;
-    String command = attacher.getSpecification().command();
-    freezer =
-        new TaskFreezer(
-            this::listRootPids,
-            cgroupFreezer,
-            new KnownProgramTraits(command),
-            attachments,
-            StopHooks.NONE);
-    inspector =
-        new StopInspector(
-            this, supervisor.getLoop(), command, cgroupFreezer.isPresent(), freezer::hasSignaled);
+    this.time = time;
+    hooks = new VirtualTimeHooks(time, supervisor.getLoop(), this::getFreezer, this::recordLeak);
+    freezer = new TaskFreezer(this::listRootPids, cgroupFreezer, attachments, hooks);
+    discards = new DiscardControl(this, supervisor.getLoop(), delays);
+    heldCallStop = new HeldCallStop(this, supervisor.getLoop(), delays);
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 
@@ -150,7 +149,7 @@ final class LinuxSandbox implements Sandbox {
             () -> {
               supervisor.detectStall();
               if (phase == Phase.STARTED) {
-                inspector.beginStop();
+                delays.beginStop();
               }
               beginStop(listener, /* acceptsBlockedCalls= */ true);
               stopListener = Optional.of(listener);
@@ -184,33 +183,33 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public void setKeepsDisturbed(boolean keeps) {
-    supervisor.getLoop().submitAction(() -> inspector.setKeepsDisturbed(keeps));
+    supervisor.getLoop().submitAction(() -> discards.setKeepsDisturbed(keeps));
   }
 
   @Override
-  public void setDelayPolicy(DelayPolicy delayPolicy) {
-    supervisor.getLoop().submitAction(() -> inspector.setPolicy(delayPolicy));
+  public void setPausePolicy(OnPause pausePolicy) {
+    delays.setPolicy(pausePolicy);
+  }
+
+  @Override
+  public void setClockOffset(Duration offset) {
+    supervisor.getLoop().submitAction(() -> clockOffset = offset);
   }
 
   @Override
   public void setDiscardBarrier(BooleanSupplier barrier) {
-    supervisor.getLoop().submitAction(() -> inspector.setDiscardBarrier(barrier));
+    supervisor.getLoop().submitAction(() -> discards.setBarrier(barrier));
   }
 
   @Override
   public boolean awaitsStallVerdict() {
-    // The supervisor ends its stall only after it has begun the inspections.
-    return isExecuting() && (supervisor.isStalled() || inspector.isInspectingStall());
+    return isExecuting() && supervisor.isStalled();
   }
 
   @Override
   public void recordAbandonedCall() {
-    inspector.recordAbandonedCall();
-  }
-
-  @Override
-  public void recordReceiveTimeout() {
-    inspector.recordReceiveTimeout();
+    abandonedCallNanos = OptionalLong.of(System.nanoTime());
+    supervisor.getLoop().submitAction(this::judgeStalls);
   }
 
   @Override
@@ -225,22 +224,41 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public boolean isDisturbed() {
-    return inspector.isDisturbed();
+    return discards.isDisturbed();
   }
 
   @Override
   public void discardCommand(String cause) {
-    supervisor.getLoop().submitAction(() -> inspector.requestDiscard(cause));
+    supervisor
+        .getLoop()
+        .submitAction(
+            () -> {
+              if (phase != Phase.EXITED) {
+                delays.recordDiscard(cause);
+                discards.discardIfDue();
+              }
+            });
   }
 
   @Override
   public void setCallHeld(boolean held) {
-    supervisor.getLoop().submitAction(() -> inspector.setCallHeld(held));
+    supervisor
+        .getLoop()
+        .submitAction(
+            () -> {
+              heldCallStop.setCallHeld(held && phase != Phase.EXITED);
+              discards.discardIfDue();
+            });
+  }
+
+  @Override
+  public void setRunningToSafepoint(boolean running) {
+    supervisor.getLoop().submitAction(() -> heldCallStop.setRunningToSafepoint(running));
   }
 
   @Override
   public boolean tryDiscardDisturbed() {
-    boolean due = inspector.isDiscardDue();
+    boolean due = discards.isDiscardDue();
     if (due) {
       discardCommand();
     }
@@ -281,11 +299,8 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public Optional<Disturbance> findDisturbance() {
-    return disturbance
-        .filter(Disturbance::affectsSuccess)
-        .or(inspector::findAbandonedCall)
-        .or(inspector::findEarlyReceiveTimeout)
-        .or(() -> disturbance);
+    recordBlockages();
+    return delays.findVerdict();
   }
 
   @Override
@@ -344,7 +359,13 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public Closeable permitDebuggers(IntPredicate pidFilter) throws IOException {
-    return freezer.releaseProcesses(pidFilter);
+    Closeable permission = freezer.releaseProcesses(pidFilter);
+    discards.changeDebuggerCount(1);
+    return () -> {
+      try (permission) {
+        discards.changeDebuggerCount(-1);
+      }
+    };
   }
 
   void watchSetup() throws IOException {
@@ -353,18 +374,14 @@ final class LinuxSandbox implements Sandbox {
     setup.addCompletionListener(() -> supervisor.getLoop().submitAction(this::finishSetup));
   }
 
-  /**
-   * Starts or thaws the command, unless a stop, a debugger, an inspection or the watchdog forbids
-   * it.
-   */
+  /** Starts or thaws the command, unless a stop, a debugger or the watchdog forbids it. */
   void executeIfPermitted() throws IOException {
     boolean waiting =
         (phase == Phase.READY && startRequested) || (phase == Phase.STARTED && needsThaw);
     if (!waiting
         || stopRequest.isPresent()
         || tracingHold.isHeld()
-        || !inspector.tryCompleteInspection()
-        || (phase == Phase.STARTED && !tryPrepareThaw())) {
+        || !(phase == Phase.STARTED ? tryPrepareThaw() : tryPrepareClock())) {
       return;
     }
     if (phase == Phase.READY) {
@@ -392,14 +409,25 @@ final class LinuxSandbox implements Sandbox {
     } else {
       thawOrDiscard();
     }
-    inspector.updateHold();
     reportThaw();
+  }
+
+  /** Returns whether the clock offset is in effect. Otherwise the start is tried again later. */
+  private boolean tryPrepareClock() {
+    if (clockPreparation.isEmpty() && clockOffset.compareTo(VirtualTime.ACTIVATION_THRESHOLD) > 0) {
+      clockPreparation = Optional.of(hooks.inheritClockOffset(clockOffset));
+      var _ =
+          clockPreparation
+              .get()
+              .whenComplete((_, _) -> supervisor.getLoop().submitAction(this::executeIfPermitted));
+    }
+    return clockPreparation.map(CompletableFuture::isDone).orElse(true);
   }
 
   /** Returns whether the calls have been examined. Otherwise the thaw is tried again after that. */
   private boolean tryPrepareThaw() {
     if (examination.isEmpty()) {
-      examination = Optional.of(freezer.prepareThaw(inspector.planThaw()));
+      examination = Optional.of(freezer.prepareThaw());
       var _ =
           examination
               .get()
@@ -409,10 +437,11 @@ final class LinuxSandbox implements Sandbox {
   }
 
   private void thawOrDiscard() throws IOException {
-    TaskFreezer.Examination result = examination.orElseThrow().join();
+    boolean canThaw = examination.orElseThrow().join();
     examination = Optional.empty();
-    if (!inspector.endStop(freezer.findInterruption(), result.extendedThreadIds())
-        || !result.canThaw()) {
+    recordInterruption();
+    delays.endStop();
+    if (discards.tryDiscardAtThaw() || !canThaw) {
       killProcesses(/* stopped= */ true);
       return;
     }
@@ -444,7 +473,7 @@ final class LinuxSandbox implements Sandbox {
         .getLoop()
         .submitAction(
             () -> {
-              if (phase == Phase.STARTED && inspector.tryBeginDiscard()) {
+              if (phase == Phase.STARTED && discards.tryBeginDiscard()) {
                 killProcesses();
               }
             });
@@ -453,8 +482,54 @@ final class LinuxSandbox implements Sandbox {
   /** Records that the worker has not run for {@code length}, until now. */
   void recordStall(Duration length) {
     if (isExecuting()) {
-      inspector.recordStall(
-          length, outputFiles.log().wasFullSince(System.nanoTime() - length.toNanos()));
+      delays.recordStall(length);
+      if (outputFiles.log().wasFullSince(System.nanoTime() - length.toNanos())) {
+        delays.recordBlockage("it may have waited to write its log", System.nanoTime());
+      }
+      judgeStalls();
+    }
+  }
+
+  private void judgeStalls() {
+    recordBlockages();
+    discards.discardIfDue();
+  }
+
+  /** The command can give up a call at any time after the stall has begun. Thread-safe. */
+  private void recordBlockages() {
+    abandonedCallNanos.ifPresent(
+        nanos -> delays.recordBlockage("it gave up waiting for a call of the task API", nanos));
+    time.findLastCancellationNanos()
+        .ifPresent(
+            nanos ->
+                delays.recordBlockage("a signal ended a system call that waited for it", nanos));
+  }
+
+  /** Thread-safe. */
+  private void recordLeak(Disturbance leak) {
+    delays.recordLeak(leak);
+    supervisor.getLoop().submitAction(discards::discardIfDue);
+  }
+
+  private void recordInterruption() {
+    freezer
+        .findInterruption()
+        .ifPresent(cause -> recordLeak(new Disturbance(cause, /* affectsSuccess= */ true)));
+  }
+
+  private TaskFreezer getFreezer() {
+    return freezer;
+  }
+
+  boolean hasHeldCall() {
+    return heldCallStop.isCallHeld();
+  }
+
+  /** Yields to every other stop, like {@link #stopForInspection}. */
+  void stopForHeldCall(StopListener listener) {
+    if (isExecuting()) {
+      delays.beginStop();
+      beginStop(listener, /* acceptsBlockedCalls= */ true);
     }
   }
 
@@ -462,16 +537,14 @@ final class LinuxSandbox implements Sandbox {
     return phase == Phase.STARTED && !needsThaw;
   }
 
-  /** No inspection covers an untagged orphan, and any sandbox that is older can own it. */
+  /** Virtual time does not cover an untagged orphan, and any sandbox that is older can own it. */
   void recordStoppedOrphans(List<Integer> untaggedOrphanPids) {
     if (phase == Phase.STARTED && !foreignOrphanPids.containsAll(untaggedOrphanPids)) {
-      inspector.recordInterruption(
-          "it may own a stopped process that has overwritten its RLIMIT_LOCKS");
+      recordLeak(
+          new Disturbance(
+              "it may own a stopped process that has overwritten its RLIMIT_LOCKS",
+              /* affectsSuccess= */ true));
     }
-  }
-
-  StopInspector getInspector() {
-    return inspector;
   }
 
   boolean isStartedAndStopped() {
@@ -677,13 +750,8 @@ final class LinuxSandbox implements Sandbox {
       // Even if the shell has succeeded, the kill may have interrupted a background process.
       killRemainingProcesses(killedExit);
     } else if (status.isSignaled()) {
-      inspector.recordFatalSignal(status.getSignal());
       killRemainingProcesses(new SandboxExit.Signaled(status.getSignal()));
     } else {
-      // A shell reports a fatal signal of its last command in its own exit code.
-      if (status.getExitCode() > SIGNAL_EXIT_CODE_BASE) {
-        inspector.recordFatalSignal(status.getExitCode() - SIGNAL_EXIT_CODE_BASE);
-      }
       awaitBackgroundProcesses(new SandboxExit.Exited(status.getExitCode()));
     }
   }
@@ -726,8 +794,8 @@ final class LinuxSandbox implements Sandbox {
     boolean killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
     supervisor.getTags().releaseTag(tag);
     supervisor.removeSandbox(this);
-    freezer.findInterruption().ifPresent(inspector::recordInterruption);
-    disturbance = inspector.findDisturbance();
+    recordInterruption();
+    heldCallStop.setCallHeld(false);
     if (!killedByWatchdog) {
       confirmStopAfterExit();
     }

@@ -7,6 +7,8 @@ import dev.freezeframe.worker.linux.Descriptor;
 import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessSpawner;
 import dev.freezeframe.worker.linux.ProcessTags;
+import dev.freezeframe.worker.time.VirtualTime;
+import dev.freezeframe.worker.time.VirtualTimeService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -39,6 +41,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
   private final HostPathMonitor hostPathMonitor;
   private final Supervisor supervisor;
   private final HandlerThreads handlerThreads;
+  private final VirtualTimeService virtualTime;
   private final WritebackMonitor writebackMonitor;
   private volatile boolean overlaysEnabled;
 
@@ -72,6 +75,15 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
                 TemporaryDirectories.DIRECTORIES));
     supervisor = addResource(new Supervisor(spawner, tags, setupSpawner.usesNamespaces()));
     handlerThreads = new HandlerThreads(supervisor.getWatchdog().getKeeper());
+    virtualTime = new VirtualTimeService(supervisor.getWatchdog().getKeeper());
+    virtualTime
+        .findObstacle()
+        .ifPresent(
+            obstacle ->
+                LOGGER.warn(
+                    "This worker cannot stop the clocks of tasks, so it reruns those that it has"
+                        + " stopped for over 2 s: {}",
+                    obstacle));
     writebackMonitor = addResource(new WritebackMonitor(dataDirectory, this::tryOpenOverlay));
   }
 
@@ -204,8 +216,11 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
     SandboxSpecification specification = outputFiles.specification();
     long tag = tags.allocateTag();
     Optional<CgroupFreezer> cgroup = Optional.empty();
+    var attachments = new AttachmentCounter();
+    VirtualTime time = virtualTime.createVirtualTime(attachments);
     try (var input = Descriptor.openNullDevice();
-        var connection = handler.isPresent() ? handlerThreads.startHandler(handler.get()) : null) {
+        var connection =
+            handler.isPresent() ? startHandler(handler.get(), attachments, time) : null) {
       if (cgroups.isPresent()) {
         cgroup = Optional.of(cgroups.get().createFreezer(Long.toString(tag)));
       }
@@ -229,7 +244,8 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
               setup,
               specification.policy(),
               cgroup,
-              connection == null ? new AttachmentCounter() : connection.attachments(),
+              attachments,
+              time,
               exitListener);
       supervisor.getLoop().submitAction(() -> supervisor.addSandbox(sandbox));
       return sandbox;
@@ -240,6 +256,19 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
       }
       throw e;
     }
+  }
+
+  private HandlerThreads.Connection startHandler(
+      SystemCallHandler handler, AttachmentCounter attachments, VirtualTime time)
+      throws IOException {
+    HandlerThreads.Connection connection =
+        handlerThreads.startHandler(
+            handler,
+            virtualTime.extendFilter(handler.getFilter()),
+            attachments,
+            time.shareListener(handler.getFilter()));
+    var _ = connection.listenerReceived().thenAccept(time::setStartsWithFilter);
+    return connection;
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.disturbance.DelayPolicy;
+import dev.freezeframe.protocol.OnPause;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import java.io.Closeable;
 import java.io.IOException;
@@ -49,7 +49,10 @@ public interface Sandbox {
   void setKeepsDisturbed(boolean keeps);
 
   /** Must precede the first {@link #thaw}. */
-  void setDelayPolicy(DelayPolicy policy);
+  void setPausePolicy(OnPause policy);
+
+  /** The command's clocks start this far behind the machine's. Must precede the first thaw. */
+  void setClockOffset(Duration offset);
 
   /**
    * A disturbed command is killed once {@code barrier} returns true, or after a timeout. It is
@@ -58,16 +61,13 @@ public interface Sandbox {
   void setDiscardBarrier(BooleanSupplier barrier);
 
   /**
-   * Returns whether the worker has stalled, and has yet to inspect the processes. One whose call is
-   * answered before that could exit unseen.
+   * Returns whether the worker has stalled, and has yet to judge what that has done to the command.
+   * A message that it sends could not be withheld yet.
    */
   boolean awaitsStallVerdict();
 
   /** Records that a process has closed its connection during a call. Also valid after the exit. */
   void recordAbandonedCall();
-
-  /** Records that a {@code receive} of the task API has timed out. Does not block. */
-  void recordReceiveTimeout();
 
   /**
    * {@code listener} learns whether any stop of {@link #recordDebuggerStop} lasts. It may block.
@@ -83,8 +83,14 @@ public interface Sandbox {
   /** Kills the command as a disturbed one for {@code cause}, even if it is kept. */
   void discardCommand(String cause);
 
-  /** Begins or ends a period in which a call of the task API waits because of a pause. */
+  /**
+   * Begins or ends a period in which a call of the task API waits because of a pause. The processes
+   * are stopped for it, subject to {@link #setRunningToSafepoint}.
+   */
   void setCallHeld(boolean held);
+
+  /** Begins or ends a period in which a pause waits for the task to reach its safepoints. */
+  void setRunningToSafepoint(boolean running);
 
   /** Kills the command and returns true if it is disturbed and not kept. */
   boolean tryDiscardDisturbed();

@@ -208,6 +208,7 @@ final class SetupSpawner implements AutoCloseable {
             main -> {
               // The process still shares the worker's memory, but after a vfork not its score.
               main.writeFile("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT, DESCRIPTOR_COUNT);
+              main.tryDropClockCapability();
               if (handler.isPresent()) {
                 if (!usesNamespaces()) {
                   main.permitFilters();

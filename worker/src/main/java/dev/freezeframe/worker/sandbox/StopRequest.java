@@ -145,7 +145,6 @@ final class StopRequest implements TaskFreezer.Listener {
       confirmed = true;
       listener.onStopped();
       sandbox.protectStopFromWorkerDeath();
-      sandbox.getInspector().confirmStop();
     }
   }
 
@@ -161,7 +160,6 @@ final class StopRequest implements TaskFreezer.Listener {
             confirmed = false;
             reportedReason = null;
             nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
-            sandbox.getInspector().requireReinspection();
             listener.onContinued();
             scheduleCheck();
           }

@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.disturbance.DisturbanceDetector;
 import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessSpawner;
 import dev.freezeframe.worker.linux.ProcessTags;
@@ -21,6 +20,7 @@ final class Supervisor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration ORPHAN_REAP_INTERVAL = Duration.ofMillis(200);
   private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MIN_STALL = Duration.ofSeconds(1);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
   private final ProcessSpawner spawner;
@@ -137,7 +137,7 @@ final class Supervisor implements AutoCloseable {
   }
 
   private static boolean isStall(Duration gap) {
-    return gap.minus(STALL_CHECK_INTERVAL).compareTo(DisturbanceDetector.LONG_DELAY) > 0;
+    return gap.minus(STALL_CHECK_INTERVAL).compareTo(MIN_STALL) > 0;
   }
 
   private void scheduleStallCheck() {

@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.disturbance.KnownProgramTraits;
 import dev.freezeframe.worker.freezer.BlockedCall;
 import dev.freezeframe.worker.freezer.TaskFreezer;
 import dev.freezeframe.worker.linux.AttachmentCounter;
@@ -35,12 +34,7 @@ final class UntaggedOrphans implements AutoCloseable {
     this.rootSource = rootSource;
     this.stopListener = stopListener;
     freezer =
-        new TaskFreezer(
-            rootSource,
-            Optional.empty(),
-            new KnownProgramTraits(""),
-            new AttachmentCounter(),
-            StopHooks.NONE);
+        new TaskFreezer(rootSource, Optional.empty(), new AttachmentCounter(), StopHooks.NONE);
   }
 
   /** Runs {@code action} once the orphans are stopped. {@code sandbox} must be stopped already. */

@@ -62,19 +62,16 @@ final class CallJudge {
   private record Call(int number, List<Long> arguments) {}
 
   private final ProcessTable table;
-  private final ProgramTraits traits;
   private final SharedDescriptors descriptors;
   private final ProcessMemory memory = new ProcessMemory();
 
-  CallJudge(ProcessTable table, ProgramTraits traits) {
+  CallJudge(ProcessTable table) {
     this.table = table;
-    this.traits = traits;
-    descriptors = new SharedDescriptors(table, traits);
+    descriptors = new SharedDescriptors(table);
   }
 
-  /** See {@link ThawPolicy#suspectsDescriptors}. */
-  void setSuspectsDescriptors(boolean suspects) {
-    descriptors.setSuspected(suspects);
+  void forgetDescriptors() {
+    descriptors.forgetDescriptors();
   }
 
   static boolean isRestartCode(long result) {
@@ -90,7 +87,7 @@ final class CallJudge {
     if (result == ERESTARTSYS) {
       return hasLostDescriptor(thread, registers)
           ? new CallOutcome.Interrupted(describeCall(registers.getCallNumber()))
-          : judgeDescriptor(thread, registers).orElse(UNAFFECTED);
+          : UNAFFECTED;
     }
     if (result == EPERM
         && registers.usesNativeConvention()
@@ -109,7 +106,7 @@ final class CallJudge {
     var interrupted = new CallOutcome.Interrupted(describeCall(number));
     Optional<BlockingCall> wait = BlockingCall.findCall(number);
     if (result == EINTR) {
-      return wait.flatMap(call -> judgeFailedWait(thread, call, registers)).orElse(interrupted);
+      return wait.flatMap(call -> judgeFailedWait(call, registers)).orElse(interrupted);
     }
     // Its result counts the submissions, and says nothing about its wait.
     if (wait.equals(Optional.of(BlockingCall.IO_URING_ENTER))) {
@@ -132,26 +129,10 @@ final class CallJudge {
           && hasLostDescriptor(thread, registers)) {
         return interrupted;
       }
-      if (!(outcome instanceof CallOutcome.Shortened)) {
-        return outcome;
-      }
-      return repeatsTransfer(thread, call.get())
-          ? UNAFFECTED
-          : judgeDescriptor(thread, registers).orElse(outcome);
+      return outcome;
     } catch (IOException _) {
       return interrupted;
     }
-  }
-
-  /** Judges a call that the kernel is about to restart, or the worker to complete. */
-  private Optional<CallOutcome> judgeDescriptor(TaskThread thread, Registers registers) {
-    int number = registers.getCallNumber();
-    return registers.usesNativeConvention()
-            && descriptors.mayBeReplaced(thread, number, registers.getArgument(0))
-        ? Optional.of(
-            new CallOutcome.Interrupted(
-                describeCall(number) + " on a descriptor that its other threads can replace"))
-        : Optional.empty();
   }
 
   private boolean hasLostDescriptor(TaskThread thread, Registers registers) {
@@ -159,9 +140,8 @@ final class CallJudge {
         && descriptors.isLost(thread, registers.getCallNumber(), registers.getArgument(0));
   }
 
-  /** A restart would begin a timeout anew, so that repeated stops could postpone it for ever. */
-  private Optional<CallOutcome> judgeFailedWait(
-      TaskThread thread, BlockingCall call, Registers registers) {
+  /** Only virtual time can restart a timed wait without postponing its end. */
+  private static Optional<CallOutcome> judgeFailedWait(BlockingCall call, Registers registers) {
     boolean untimed =
         switch (call) {
           case EPOLL_WAIT, EPOLL_PWAIT -> (int) registers.getArgument(3) < 0;
@@ -170,24 +150,11 @@ final class CallJudge {
           case SEMOP -> true;
           default -> false;
         };
-    if (untimed) {
-      return Optional.of(new CallOutcome.Restartable());
-    }
-    return isRepeatedEventWait(thread, call) ? Optional.of(UNAFFECTED) : Optional.empty();
+    return untimed ? Optional.of(new CallOutcome.Restartable()) : Optional.empty();
   }
 
-  private boolean isRepeatedEventWait(TaskThread thread, BlockingCall call) {
-    return (call == BlockingCall.EPOLL_WAIT
-            || call == BlockingCall.EPOLL_PWAIT
-            || call == BlockingCall.EPOLL_PWAIT2)
-        && traits.repeatsEventWait(thread.pid());
-  }
-
-  /** Judges a thread whose registers the worker cannot read, by its program and its call. */
+  /** Judges a thread whose registers the worker cannot read, by its call. */
   CallOutcome judgeUntracedThread(TaskThread thread) {
-    if (traits.repeatsShortRead(thread.pid()) && traits.repeatsShortWrite(thread.pid())) {
-      return UNAFFECTED;
-    }
     var unknown = new CallOutcome.Interrupted("a system call that the worker cannot examine");
     try {
       List<String> fields =
@@ -228,13 +195,12 @@ final class CallJudge {
   private boolean isRestartedCall(TaskThread thread, Call call) throws IOException {
     Optional<BlockingCall> wait = BlockingCall.findCall(call.number());
     return wait.filter(RESTARTED_CALLS::contains).isPresent()
-        || (wait.equals(Optional.of(BlockingCall.READ)) && isOriginalPipe(thread, call));
+        || (wait.equals(Optional.of(BlockingCall.READ)) && isPipe(thread, call));
   }
 
-  private boolean isOriginalPipe(TaskThread thread, Call call) throws IOException {
+  private boolean isPipe(TaskThread thread, Call call) throws IOException {
     long descriptorNumber = call.arguments().getFirst();
-    return FileKind.classifyDescriptor(thread, descriptorNumber) == FileKind.PIPE
-        && !descriptors.mayBeReplaced(thread, call.number(), descriptorNumber);
+    return FileKind.classifyDescriptor(thread, descriptorNumber) == FileKind.PIPE;
   }
 
   /** A FUSE server can answer any interrupted request with {@code EINTR}. */
@@ -249,15 +215,7 @@ final class CallJudge {
       return LocalCall.hasNumber(call.number());
     }
     return FileKind.classifyDescriptor(thread, call.arguments().getFirst()) == FileKind.STORAGE
-        || (isOriginalPipe(thread, call)
-            && (repeatsTransfer(thread, transfer.get())
-                || Long.compareUnsigned(call.arguments().get(2), PIPE_BUF) <= 0));
-  }
-
-  private boolean repeatsTransfer(TaskThread thread, TransferCall call) {
-    return call.isRead()
-        ? traits.repeatsShortRead(thread.pid())
-        : traits.repeatsShortWrite(thread.pid());
+        || (isPipe(thread, call) && Long.compareUnsigned(call.arguments().get(2), PIPE_BUF) <= 0);
   }
 
   /**

@@ -1,12 +1,21 @@
 package dev.freezeframe.worker.tracer;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.freezeframe.worker.linux.BlockingCall;
 import dev.freezeframe.worker.linux.ProcessCpuClock;
 import dev.freezeframe.worker.linux.ProcessTable;
-import dev.freezeframe.worker.linux.SocketProperties;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -30,57 +39,64 @@ final class SharedDescriptors {
           BlockingCall.WRITE,
           BlockingCall.WRITEV);
 
-  /**
-   * The x86-64 numbers of the other calls that wait on a descriptor: {@code sendfile}, {@code
-   * fcntl}, {@code flock}, {@code splice}, {@code tee}, {@code vmsplice}, {@code sendmmsg}, {@code
-   * preadv2} and {@code pwritev2}.
-   */
-  private static final Set<Integer> OTHER_CALL_NUMBERS =
-      Set.of(40, 72, 73, 275, 276, 278, 307, 327, 328);
-
   /** Counted from the field after the name in the {@code stat} file. */
   private static final int FAULT_FIELD_INDEX = 7;
 
-  private static final long WORKER_PID = ProcessHandle.current().pid();
+  private static final int STANDARD_ERROR = 2;
 
   private final ProcessTable table;
-  private final ProgramTraits traits;
-  private boolean suspected;
+  private final Map<Integer, Set<Integer>> duplicatesByPid = new HashMap<>();
 
-  SharedDescriptors(ProcessTable table, ProgramTraits traits) {
+  SharedDescriptors(ProcessTable table) {
     this.table = table;
-    this.traits = traits;
-  }
-
-  void setSuspected(boolean suspected) {
-    this.suspected = suspected;
   }
 
   /**
    * Returns whether another thread has closed the descriptor, or replaced it by a file on which the
-   * call cannot have been interrupted.
+   * call cannot have been interrupted, or by one that another descriptor still has, as after {@code
+   * dup2}. The kernel keeps no trace of any other replacement.
    */
   boolean isLost(TaskThread thread, int callNumber, long descriptorNumber) {
     if (!isStreamCall(callNumber) || !hasHadOtherThread(thread)) {
       return false;
     }
     try {
-      return FileKind.classifyDescriptor(thread, descriptorNumber) == FileKind.STORAGE;
+      return FileKind.classifyDescriptor(thread, descriptorNumber) == FileKind.STORAGE
+          || isDuplicate(thread.pid(), (int) descriptorNumber);
     } catch (IOException e) {
       return e instanceof NoSuchFileException;
     }
   }
 
-  /**
-   * Returns whether descriptors are suspected, and another thread can have replaced this one. The
-   * kernel keeps no trace of that.
-   */
-  boolean mayBeReplaced(TaskThread thread, int callNumber, long descriptorNumber) {
-    return suspected
-        && (isStreamCall(callNumber) || OTHER_CALL_NUMBERS.contains(callNumber))
-        && hasHadOtherThread(thread)
-        && !traits.keepsDescriptors(thread.pid())
-        && !isTaskConnection(thread, descriptorNumber);
+  /** Must precede the judgement of a stop's calls. */
+  void forgetDescriptors() {
+    duplicatesByPid.clear();
+  }
+
+  private boolean isDuplicate(int pid, int descriptorNumber) {
+    return duplicatesByPid.computeIfAbsent(pid, this::listDuplicates).contains(descriptorNumber);
+  }
+
+  /** The standard streams are often duplicates of each other from the start. */
+  private Set<Integer> listDuplicates(int pid) {
+    Map<String, List<Integer>> numbersByFile = new HashMap<>();
+    for (int number : ProcessTable.listDescriptorNumbers(pid)) {
+      try {
+        Path link = Path.of("/proc/" + pid + "/fd/" + number);
+        // The mode of the link is the access mode, which tells the two ends of a pipe apart.
+        String file =
+            Files.readSymbolicLink(link)
+                + " "
+                + Files.getAttribute(link, "unix:mode", LinkOption.NOFOLLOW_LINKS);
+        numbersByFile.computeIfAbsent(file, _ -> new ArrayList<>()).add(number);
+      } catch (IOException _) {
+        // The process has exited.
+      }
+    }
+    return numbersByFile.values().stream()
+        .filter(numbers -> numbers.size() > 1 && Collections.max(numbers) > STANDARD_ERROR)
+        .flatMap(List::stream)
+        .collect(toSet());
   }
 
   private static boolean isStreamCall(int callNumber) {
@@ -112,14 +128,5 @@ final class SharedDescriptors {
     return stat.isEmpty()
         ? stat
         : stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[FAULT_FIELD_INDEX];
-  }
-
-  private static boolean isTaskConnection(TaskThread thread, long descriptorNumber) {
-    try {
-      return SocketProperties.readProperties(thread.pid(), (int) descriptorNumber).peerPid()
-          == WORKER_PID;
-    } catch (IOException _) {
-      return false;
-    }
   }
 }

@@ -149,9 +149,9 @@ public final class Tracee {
     if (signal != Signal.KILL.getNumber() && signal != Signal.PIPE.getNumber()) {
       unfinishedCallName.ifPresent(this::reportInterruption);
     }
-    context
-        .completions()
-        .closeCompletion(thread, context.table(), () -> ptrace.reapThread(thread.pid(), threadId));
+    context.hooks().beforeEndOfTracing(thread);
+    ptrace.reapThread(thread.pid(), threadId);
+    context.completions().closeCompletion(thread);
     state = new Released();
   }
 
@@ -191,12 +191,9 @@ public final class Tracee {
     ptrace.writeRegisters(threadId, registers);
   }
 
-  /** Returns whether a held thread is in a call that now excludes the stop at {@code stopNanos}. */
-  boolean tryExtendSleep(SleepExtender extender, long stopNanos) {
-    Optional<Registers> extended =
-        readRegisters().flatMap(registers -> extender.extendSleep(thread, registers, stopNanos));
-    extended.ifPresent(registers -> ptrace.writeRegisters(threadId, registers));
-    return extended.isPresent();
+  /** Returns whether the thread is held in a call that the stop has ended early. */
+  public boolean hasShortenedCall() {
+    return isHeld() && !resolved && findOutcome() instanceof CallOutcome.Shortened;
   }
 
   /** Judges the call of a held thread, and changes nothing. */
@@ -236,16 +233,19 @@ public final class Tracee {
 
   /**
    * The kernel queues an ignored signal if its target thread is traced. While that thread is
-   * trapped it wakes another, whose call nobody examines. The main thread is the target of every
-   * signal to the process, and the parent thread of a child that of its SIGCHLD.
+   * trapped it wakes another, whose call nobody examines. The signal to expect is SIGCHLD, whose
+   * target is the parent thread of the child.
    */
   private boolean mayDivertSignal() {
     ProcessTable table = context.table();
     ThreadStatus status = thread.readStatus(table);
     return status.getNumber("Threads") > 1
-        && (threadId == thread.pid()
-            || (!status.hasSignal("SigCgt", Signal.CHILD.getNumber())
-                && !table.readText(thread.pid(), "task/" + threadId + "/children").isBlank()));
+        && !status.hasSignal("SigCgt", Signal.CHILD.getNumber())
+        && !table.readText(thread.pid(), "task/" + threadId + "/children").isBlank();
+  }
+
+  private boolean hasOtherThreads() {
+    return thread.readStatus(context.table()).getNumber("Threads") > 1;
   }
 
   /** Lets a held thread continue after the thaw with the number {@code thawCount}. */
@@ -271,6 +271,10 @@ public final class Tracee {
       }
       detach();
     } else if (signal != 0 || resumedThawCount != thawCount) {
+      if (signal != 0 && signal != Signal.PIPE.getNumber() && hasOtherThreads()) {
+        // The process gets ignored signals, of which the kernel can have diverted one.
+        reportInterruption(call.get().callName());
+      }
       resumedThawCount = thawCount;
       trapAgain(signal);
     } else if (trap.isGroupStop()) {
@@ -286,7 +290,9 @@ public final class Tracee {
   /** Releases a held thread. */
   public void detach() {
     if (state instanceof Held(Trap trap)) {
-      context.completions().closeCompletion(thread, context.table(), () -> detachFrom(trap));
+      context.hooks().beforeEndOfTracing(thread);
+      detachFrom(trap);
+      context.completions().closeCompletion(thread);
     }
   }
 

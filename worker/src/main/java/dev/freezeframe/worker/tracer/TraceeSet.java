@@ -8,18 +8,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** The seized threads of one sandbox. Runs on its {@link TracerThread}, except where stated. */
 public final class TraceeSet {
@@ -33,7 +30,6 @@ public final class TraceeSet {
   private final TracerWaits waits;
   private final AttachmentCounter attachments;
   private final Tracee.Context context;
-  private final SleepExtender sleepExtender;
   private final CompletableFuture<String> interruption = new CompletableFuture<>();
 
   /** By thread ID, in the order in which a thaw resumes them. */
@@ -46,24 +42,17 @@ public final class TraceeSet {
   private volatile OptionalLong initialRequestCount = OptionalLong.empty();
 
   /**
-   * @param pidSource lists the sandbox's processes, on any thread
    * @param hasRequest whether other work waits for the tracer thread
    */
-  public TraceeSet(
-      Supplier<List<Integer>> pidSource,
-      ProgramTraits traits,
-      AttachmentCounter attachments,
-      StopHooks hooks,
-      BooleanSupplier hasRequest) {
+  public TraceeSet(AttachmentCounter attachments, StopHooks hooks, BooleanSupplier hasRequest) {
     this.attachments = attachments;
     waits = new TracerWaits(ptrace, hasRequest);
-    sleepExtender = new SleepExtender(traits);
     context =
         new Tracee.Context(
             ptrace,
             table,
-            new CallJudge(table, traits),
-            new OpenCompletions(pidSource, traits, attachments, this::reportInterruption),
+            new CallJudge(table),
+            new OpenCompletions(attachments, this::reportInterruption),
             hooks,
             this::reportInterruptedCall);
   }
@@ -93,7 +82,7 @@ public final class TraceeSet {
     if (existing.isPresent()) {
       return existing;
     }
-    OptionalLong requestCount = attachments.findRequestCount();
+    OptionalLong requestCount = OptionalLong.of(attachments.getRequestCount());
     boolean seized = waits.trySeize(thread);
     if (seized && initialRequestCount.isEmpty()) {
       initialRequestCount = requestCount;
@@ -109,6 +98,7 @@ public final class TraceeSet {
     if (!ptrace.tryInterrupt(thread.threadId())) {
       return Optional.empty();
     }
+    context.hooks().afterInterrupt(thread);
     var tracee = new Tracee(thread, context);
     tracees.putLast(thread.threadId(), tracee);
     if (waits.isBoosting()) {
@@ -245,10 +235,10 @@ public final class TraceeSet {
 
   /**
    * Judges the call of every held thread and of {@code untracedThreads} before a thaw. Any other is
-   * judged when it traps. Returns the IDs of the threads whose sleeps have been extended.
+   * judged when it traps.
    */
-  public Set<Integer> examineCalls(List<TaskThread> untracedThreads, ThawPolicy policy) {
-    context.judge().setSuspectsDescriptors(policy.suspectsDescriptors());
+  public void examineCalls(List<TaskThread> untracedThreads) {
+    context.judge().forgetDescriptors();
     for (TaskThread thread : untracedThreads) {
       if (context.judge().judgeUntracedThread(thread)
           instanceof CallOutcome.Interrupted(String callName)) {
@@ -256,19 +246,7 @@ public final class TraceeSet {
       }
     }
     checkExpectedRegisters();
-    OptionalLong extensionStartNanos = policy.sleepExtensionStartNanos();
-    Set<Integer> extendedThreadIds = new HashSet<>();
-    for (Tracee tracee : tracees.values()) {
-      if (!tracee.isHeld()) {
-        continue;
-      }
-      if (extensionStartNanos.isPresent()
-          && tracee.tryExtendSleep(sleepExtender, extensionStartNanos.getAsLong())) {
-        extendedThreadIds.add(tracee.getThread().threadId());
-      }
-      tracee.resolveCall();
-    }
-    return extendedThreadIds;
+    tracees.values().stream().filter(Tracee::isHeld).forEach(Tracee::resolveCall);
   }
 
   /** A thread that something else has continued has got the result that the stop left for it. */
@@ -294,7 +272,6 @@ public final class TraceeSet {
     checkExpectedRegisters();
     tracees.values().forEach(tracee -> tracee.resume(thawCount));
     tracees.values().removeIf(Tracee::isReleased);
-    context.completions().searchForTracerIfDue();
     checkAttachments();
     if (tracees.isEmpty()) {
       initialRequestCount = OptionalLong.empty();
@@ -304,7 +281,7 @@ public final class TraceeSet {
   /** A debugger that is not yet stopped, or is already thawed, cannot attach to a tracee. */
   private void checkAttachments() {
     OptionalLong initialCount = initialRequestCount;
-    if (initialCount.isPresent() && !initialCount.equals(attachments.findRequestCount())) {
+    if (initialCount.isPresent() && initialCount.getAsLong() != attachments.getRequestCount()) {
       reportInterruption("a debugger of the task tried to attach while the worker traced the task");
     }
   }

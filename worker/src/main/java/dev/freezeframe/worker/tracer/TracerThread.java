@@ -20,11 +20,14 @@ public final class TracerThread implements AutoCloseable {
   }
 
   private final Poller poller;
+  private final Runnable closeListener;
   private final BlockingQueue<Runnable> requests = new LinkedBlockingQueue<>();
   private volatile boolean closed;
   private boolean started;
 
-  public TracerThread(Poller poller) {
+  /** {@code closeListener} is the last action of a thread that has started. */
+  public TracerThread(Poller poller, Runnable closeListener) {
+    this.closeListener = closeListener;
     this.poller = poller;
   }
 
@@ -77,6 +80,7 @@ public final class TracerThread implements AutoCloseable {
     } finally {
       close();
       requests.forEach(Runnable::run);
+      closeListener.run();
     }
   }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The signals of a stop without ptrace stay pending for a process that blocks them. */
+/** The signals with which a process is given to a debugger are not left pending for it. */
 class BlockedSignalTest {
   private static final String WAIT = "echo >ready; until [ -e end ]; do sleep 0.01; done";
 
@@ -30,33 +30,20 @@ class BlockedSignalTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"SIGCONT", "SIGCHLD"})
-  void processThatCanWaitForTheSignalLaterIsDisturbed(String signal) throws Exception {
-    Optional<Disturbance> disturbance =
-        stopScript(
-            """
-            use POSIX; my $pid = fork; exec q(sh), q(-c), "read -r _ <fifo; %s" if $pid == 0;
-            sigprocmask(SIG_BLOCK, POSIX::SigSet->new(%s));
-            open(my $file, q(>), q(fifo)); close $file; waitpid $pid, 0
-            """
-                .formatted(WAIT, signal));
-
-    assertThat(disturbance.orElseThrow().message())
-        .endsWith("blocks " + signal + ", and may wait for it later");
-  }
-
-  @Test
-  void signalDescriptorForSigcontDisturbs() throws Exception {
-    Optional<Disturbance> disturbance =
-        stopScript(
-            """
-            use POSIX; require q(syscall.ph); sigprocmask(SIG_BLOCK, POSIX::SigSet->new(SIGCONT));
-            my $mask = pack q(Q), 1 << (SIGCONT - 1);
-            syscall(SYS_signalfd4(), -1, $mask, 8, 0) >= 0 or die;
-            open(my $file, q(>), q(ready)); select(undef, undef, undef, 0.01) until -e q(end)
-            """);
-
-    assertThat(disturbance.orElseThrow().message())
-        .endsWith("waits for blocked signals, which include SIGCONT");
+  void processThatBlocksTheSignalNeverGetsIt(String signal) throws Exception {
+    assertThat(
+            stopScript(
+                """
+                use POSIX; my $pid = fork; exec q(sh), q(-c), "read -r _ <fifo; %s; >ended; read -r _ <fifo" if $pid == 0;
+                sigprocmask(SIG_BLOCK, POSIX::SigSet->new(%2$s));
+                open(my $file, q(>), q(fifo)); close $file;
+                select(undef, undef, undef, 0.01) until -e q(ended);
+                sigpending(my $pending = POSIX::SigSet->new);
+                open($file, q(>), q(fifo)); close $file; waitpid $pid, 0;
+                exit $pending->ismember(%2$s)
+                """
+                    .formatted(WAIT, signal)))
+        .isEmpty();
   }
 
   @Test
@@ -76,7 +63,7 @@ class BlockedSignalTest {
     task.stopSandbox();
     Files.createFile(task.directory().resolve("end"));
     task.sandbox().thaw();
-    task.waitForExit();
+    task.waitForOutput();
     return task.sandbox().findDisturbance();
   }
 }

@@ -4,7 +4,6 @@ import static dev.freezeframe.worker.sandbox.LauncherFixture.sendSignal;
 import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.worker.disturbance.DelayPolicy;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
@@ -33,8 +32,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnumSource(names = {"NAMESPACES_SIGNAL", "SUBREAPER_SIGNAL", "NAMESPACES_CGROUP"})
 class InterruptedCallTest {
   private static final int GATE_COUNT = 3;
-  private static final DelayPolicy SHORT_STOP_POLICY =
-      new DelayPolicy(/* isObserved= */ false, /* countsShortStops= */ true);
 
   private static Path program;
 
@@ -163,27 +160,24 @@ class InterruptedCallTest {
         .endsWith("was in write, which a stop interrupts");
   }
 
-  /** Anybody's ignored signal to the process could wake the other thread. */
   @Test
-  void mainThreadWriterBesideAnotherThreadDisturbs() throws Exception {
-    TestTask task = launchWriter(program + " write_beside_childless_thread", "exec cat >/dev/null");
+  void mainThreadWriterBesideAnotherThreadGetsItsFullCount() throws Exception {
+    TestTask task =
+        launchWriter(program + " write_beside_childless_thread", "cat >/dev/null; wait");
 
     stopAndContinueReader(task);
 
-    task.waitForExit();
-    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
-        .endsWith("was in write, which a stop interrupts");
+    assertUndisturbedSuccess(task);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "strace -V >/dev/null; exec cat >/dev/null",
-        "exec python3 -c 'import ctypes, sys; sys.stdin.buffer.read()'",
+        "timeout 1 strace -p $(cat pid); exec cat >/dev/null",
         // The writer is still blocked when the command ends.
-        "strace -V; exec 3<&0; sleep 600 <&3 >/dev/null 2>&1 & kill -KILL $$"
+        "timeout 1 strace -p $(cat pid); exec 3<&0; sleep 600 <&3 >/dev/null 2>&1 & kill -KILL $$"
       })
-  void completionBesideAPossibleTracerDisturbs(String readerCommand) throws Exception {
+  void completionThatRefusesATracerDisturbs(String readerCommand) throws Exception {
     TestTask task = launchWriter("perl -e 'syswrite(STDOUT, q(x) x 1e6)'", readerCommand);
 
     stopAndContinueReader(task);
@@ -197,10 +191,12 @@ class InterruptedCallTest {
   @ValueSource(
       strings = {
         "printf 'all:\\n\\t@touch file' >Makefile; make",
+        "strace -V >/dev/null",
+        "python3 -c 'import ctypes'",
         "timeout 600 touch file",
         "timeout -s KILL 600 touch file"
       })
-  void completionBesideStandardToolsDoesNotDisturb(String readerCommand) throws Exception {
+  void completionThatRefusesNoTracerDoesNotDisturb(String readerCommand) throws Exception {
     TestTask task =
         launchWriter(
             "python3 -c 'import os; os.write(1, bytes(10**6))'",
@@ -246,19 +242,6 @@ class InterruptedCallTest {
     task.waitForExit();
     assertThat(task.sandbox().findDisturbance().orElseThrow().message())
         .endsWith("so that no debugger of the task could attach");
-  }
-
-  @Test
-  void writerThatRepeatsAShortWriteIsNotTracedAfterTheThaw() throws Exception {
-    TestTask task =
-        launchWriter(
-            "dd if=/dev/zero bs=1M count=1 status=none",
-            "until grep -q 'TracerPid:.0' /proc/$(cat pid)/status; do sleep 0.01; done; wc -c");
-
-    stopAndContinueReader(task);
-
-    assertThat(task.waitForOutput()).isEqualTo(((1 << 20) - 1) + "\n");
-    assertThat(task.sandbox().findDisturbance()).isEmpty();
   }
 
   @Test
@@ -351,14 +334,13 @@ class InterruptedCallTest {
             "exec %s %s"
                 .formatted(
                     TestPrograms.compileProgram(directory, "replace_descriptor"), arguments));
-    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
     waitForHeartbeatOrExit(task, 1);
 
     stopAndContinueReader(task);
 
     task.waitForExit();
     assertThat(task.sandbox().findDisturbance().orElseThrow().message())
-        .contains("on a descriptor that its other threads can replace");
+        .endsWith("which a stop interrupts");
   }
 
   @Test
@@ -376,7 +358,6 @@ class InterruptedCallTest {
             threading.Thread(target=replace_descriptor).start()
             os.read(first, 1)'
             """);
-    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
     waitForHeartbeatOrExit(task, 1);
     waitUntil(() -> ProcessTable.listThreadIds(task.listPids().getFirst()).size() == 1);
 
@@ -384,7 +365,7 @@ class InterruptedCallTest {
 
     task.waitForExit();
     assertThat(task.sandbox().findDisturbance().orElseThrow().message())
-        .contains("on a descriptor that its other threads can replace");
+        .endsWith("which a stop interrupts");
   }
 
   @Test
@@ -393,7 +374,6 @@ class InterruptedCallTest {
     TestTask task =
         fixture.launchTask(
             "exec " + TestPrograms.compileProgram(directory, "replace_descriptor_and_exit"));
-    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
     waitForHeartbeatOrExit(task, 1);
     waitUntil(() -> ProcessTable.listThreadIds(task.listPids().getFirst()).size() == 1);
 
@@ -401,7 +381,7 @@ class InterruptedCallTest {
 
     task.waitForExit();
     assertThat(task.sandbox().findDisturbance().orElseThrow().message())
-        .contains("on a descriptor that its other threads can replace");
+        .endsWith("which a stop interrupts");
   }
 
   @ParameterizedTest
@@ -411,7 +391,6 @@ class InterruptedCallTest {
         fixture.launchTask(
             "{ seq 300000; until [ -e end ]; do echo >>heartbeat; sleep 0.02; done; } | %s >/dev/null"
                 .formatted(reader));
-    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
     waitForHeartbeatOrExit(task, 10);
 
     stopAndContinueReader(task);
@@ -436,7 +415,6 @@ class InterruptedCallTest {
             _thread.start_new_thread(write_heartbeat, ())
             connection.recv(1)'
             """);
-    task.sandbox().setDelayPolicy(SHORT_STOP_POLICY);
     try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       // The path of the task's directory is too long for a socket address.
       Path link = Files.createSymbolicLink(directory.resolve("task"), task.directory());

@@ -34,8 +34,12 @@ public final class LauncherFixture implements AutoCloseable {
   TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
 
   public LauncherFixture(Path directory, LauncherKind kind) throws IOException {
-    dataDirectory =
-        Files.createDirectories(directory.resolve("data, with: odd\\name" + "x".repeat(100)));
+    this(directory, kind, "data, with: odd\\name" + "x".repeat(100));
+  }
+
+  public LauncherFixture(Path directory, LauncherKind kind, String dataDirectoryName)
+      throws IOException {
+    dataDirectory = Files.createDirectories(directory.resolve(dataDirectoryName));
     cgroup = kind.cgroup ? Optional.of(createCgroup()) : Optional.empty();
     launcher =
         LinuxSandboxLauncher.create(
@@ -84,6 +88,10 @@ public final class LauncherFixture implements AutoCloseable {
 
   void feedWatchdog(Duration remainingTime) {
     launcher.feedWatchdog(System.nanoTime() + remainingTime.toNanos());
+  }
+
+  public void setPolicy(SchedulingPolicy taskPolicy) {
+    policy = taskPolicy;
   }
 
   public boolean supportsOverlays() {

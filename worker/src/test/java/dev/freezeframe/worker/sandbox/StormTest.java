@@ -3,6 +3,7 @@ package dev.freezeframe.worker.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.time.VirtualTime;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -41,7 +42,8 @@ class StormTest {
         assertThat(task.exit()).as(task.readLog()).isNotDone();
         task.stopSandbox();
         byte[] stoppedCount = Files.readAllBytes(counter);
-        Thread.sleep(2);
+        // The later stops find the task under virtual time.
+        Thread.sleep(index == STOP_COUNT / 2 ? VirtualTime.ACTIVATION_THRESHOLD.toMillis() : 2);
         assertThat(counter).hasBinaryContent(stoppedCount);
         task.sandbox().thaw();
       }

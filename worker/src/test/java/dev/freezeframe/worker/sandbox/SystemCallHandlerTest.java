@@ -126,13 +126,14 @@ class SystemCallHandlerTest {
       var handler = new GatedHandler(1);
       String command =
           """
-          python3 -c 'import ctypes, os, signal, threading, time
+          python3 -c 'import ctypes, os, select, signal, threading
           signal.signal(signal.SIGUSR1, lambda *_: None)
           def send_signal():
-              while not os.path.exists("received"): time.sleep(0.01)
+              # These calls carry no absolute time, so they do not wait for the handler.
+              while not os.access("received", os.F_OK): select.select([], [], [], 0.01)
               signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
-              time.sleep(0.5)
-              open("sent", "w")
+              select.select([], [], [], 0.5)
+              os.open("sent", os.O_CREAT)
           threading.Thread(target=send_signal).start()
           print(ctypes.CDLL(None).mkfifo(b"fifo", 0o600))'
           """;

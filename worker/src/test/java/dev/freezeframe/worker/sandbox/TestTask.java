@@ -48,10 +48,18 @@ public record TestTask(Sandbox sandbox, Path directory, CompletableFuture<Sandbo
   }
 
   /** Returns once the stop is confirmed or the sandbox has exited. */
-  void tryStopSandbox() {
+  public void tryStopSandbox() {
     var listener = new RecordingListener();
     sandbox.requestStop(listener);
     LauncherFixture.waitUntil(() -> !listener.events.isEmpty() || exit.isDone());
+  }
+
+  /** Returns once the thaw has taken effect or the sandbox has exited. */
+  public void thawSandbox() {
+    var thawed = new CompletableFuture<Boolean>();
+    sandbox.thaw();
+    sandbox.awaitThaw(() -> thawed.complete(true));
+    LauncherFixture.waitUntil(() -> thawed.isDone() || exit.isDone());
   }
 
   public long getHeartbeatCount() {

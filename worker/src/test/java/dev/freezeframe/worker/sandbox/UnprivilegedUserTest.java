@@ -61,6 +61,7 @@ class UnprivilegedUserTest {
       strings = {
         "sandbox.FreezerTest",
         "sandbox.DisturbanceTest",
+        "time.VirtualTimeTest",
         "sandbox.InterruptedCallTest",
         "sandbox.WatchdogTest",
         "sandbox.SandboxTest,sandbox.HostIsolationTest",

@@ -1,6 +1,4 @@
-/* Waits for ten minutes or more in the way that its argument names. Without WITH_TIMERS it imports
- * no function that reads a clock or arms a timer.
- */
+/* Waits for ten minutes or more in the way that its argument names. */
 #include <poll.h>
 #include <signal.h>
 #include <string.h>
@@ -63,10 +61,8 @@ int main(int argument_count, char **arguments) {
     signalfd(-1, &signals, 0);
     start_child(0);
   }
-#ifdef WITH_TIMERS
   if (strcmp(mode, "alarm") == 0) alarm(TIMEOUT_SECONDS);
   if (strcmp(mode, "posix_timer") == 0) timer_create(CLOCK_MONOTONIC, NULL, &(timer_t){0});
-#endif
   sleep(TIMEOUT_SECONDS);
   return 0;
 }

@@ -25,10 +25,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Compares the reruns that statuses attribute to stops with the tasks' own records. The task
- * program only reads clocks, so nothing but long delays that exceed the documented tolerance in
- * total justifies one. Only a pause of the run, or an outage of the coordinators or the attempt's
- * own machine, justifies a stop. An outage of a sender's machine can also hold a call.
+ * Compares the reruns that statuses attribute to stops with the tasks' own records. Virtual time
+ * hides every confirmed stop from the task program, so only long delays during which its clocks ran
+ * on justify one. Only a pause of the run, or an outage of the coordinators or the attempt's own
+ * machine, justifies a stop. An outage of a sender's machine can also hold a call.
  */
 final class DisturbedAttempts {
   private static final long TOLERANCE_MS = 2000;
@@ -43,6 +43,8 @@ final class DisturbedAttempts {
 
   private static final Pattern REASON =
       Pattern.compile("(stopped|delayed)(?: (\\d+) times)? for (\\d+)\\.(\\d{3}) s[a-z ]*, and .+");
+
+  private static final String UNCONFIRMED_STOP = "because one of its threads did not stop";
 
   private final RunRecords run;
   private final Map<String, List<DisturbanceReport>> reportsByTask;
@@ -106,16 +108,17 @@ final class DisturbedAttempts {
     }
     long lengthMs = Long.parseLong(reason.group(3) + reason.group(4));
     int stopCount = reason.group(2) == null ? 1 : Integer.parseInt(reason.group(2));
+    boolean isDelay = reason.group(1).equals("delayed");
     return lengthMs >= TOLERANCE_MS
+        && (isDelay || report.reason().endsWith(UNCONFIRMED_STOP))
         && attempts.stream()
             .anyMatch(
                 attempt ->
-                    reason.group(1).equals("delayed")
+                    isDelay
                         ? wasDelayedFor(attempt, lengthMs)
                         : stopCount == 1
                             ? wasStoppedFor(attempt, lengthMs)
-                            : wasStoppedInTotalFor(attempt, lengthMs, listStopCauses(attempt))
-                                && report.reason().endsWith("may read a clock"));
+                            : wasStoppedInTotalFor(attempt, lengthMs, listStopCauses(attempt)));
   }
 
   private boolean mayBeDisturbed(Attempt attempt) {

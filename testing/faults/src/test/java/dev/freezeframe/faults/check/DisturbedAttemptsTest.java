@@ -24,10 +24,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The task {@code other} is silent for 2.3 s around the freeze, and then runs again. */
 class DisturbedAttemptsTest extends SampleHistoryFixture {
-  private static final String TRUE_REASON =
-      "stopped for 2.200 s, and task (PID 7) may read a clock";
+  private static final String CAUSE =
+      ", and its clocks ran on, because one of its threads did not stop";
+  private static final String TRUE_REASON = "stopped for 2.200 s" + CAUSE;
   private static final String DELAY_REASON =
-      "delayed for 2.400 s by a held call or a stalled worker, and task (PID 7) may read a clock";
+      "delayed for 2.400 s by a held call, and its clocks ran on";
 
   @BeforeEach
   void rerunTask() {
@@ -51,11 +52,12 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "stopped for 1.900 s, and task (PID 7) may read a clock",
-        "stopped for 2.500 s, and task (PID 7) may read a clock",
+        "stopped for 2.200 s, and task (PID 7) may read a clock",
+        "stopped for 1.900 s" + CAUSE,
+        "stopped for 2.500 s" + CAUSE,
         "stopped 2 times for 2.200 s in total, and task (PID 7) may have set an alarm",
-        "stopped 2 times for 2.500 s in total, and task (PID 7) may read a clock",
-        "delayed for 2.500 s by a held call or a stalled worker, and task (PID 7) may read a clock",
+        "stopped 2 times for 2.500 s in total" + CAUSE,
+        "delayed for 2.500 s by a held call, and its clocks ran on",
         "failed after it was " + TRUE_REASON
       })
   void detectsReasonThatNamesNoRealLongStop(String reason) throws IOException {
@@ -332,7 +334,7 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
       history.events.put(
           "outage " + startMs, new CoordinatorOutage(new Interval(startMs, startMs + 700)));
     }
-    putReport(1, delay + ", and task (PID 7) may read a clock");
+    putReport(1, delay + CAUSE);
   }
 
   private void putLifetime(long startMs, long endMs) {

@@ -106,7 +106,6 @@ final class CallDispatcher {
   /** The nearest sender's distance in the current hold. Own notices return with at least 2 more. */
   private int minHoldDistance = Integer.MAX_VALUE;
 
-  private Runnable receiveTimeoutListener = () -> {};
   private boolean discarding;
   private boolean postponing;
   private OptionalLong timerDueNanos = OptionalLong.empty();
@@ -212,10 +211,6 @@ final class CallDispatcher {
   /** See {@link TaskEndpoint#closeChannelsBeforeCommit}. */
   boolean closeChannelsBeforeCommit() {
     return gateState == GateState.OPEN && outbox.closeChannelsBeforeCommit(gate.epoch());
-  }
-
-  void setReceiveTimeoutListener(Runnable timeoutListener) {
-    receiveTimeoutListener = timeoutListener;
   }
 
   void setStoppedByDebugger(boolean stopped) {
@@ -496,7 +491,6 @@ final class CallDispatcher {
         if (inbox.recordExpiredWait()) {
           listener.onWaitExpired();
         }
-        receiveTimeoutListener.run();
         return Reply.Status.TIMEOUT;
       }
     }

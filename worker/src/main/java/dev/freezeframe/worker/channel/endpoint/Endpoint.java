@@ -72,13 +72,6 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
-  /** {@code timeoutListener} runs before the reply to each receive that times out. */
-  public void setReceiveTimeoutListener(Runnable timeoutListener) {
-    synchronized (context) {
-      dispatcher.setReceiveTimeoutListener(timeoutListener);
-    }
-  }
-
   /** While {@code stopped} is true, the receivers treat the attempt as frozen. */
   public void setStoppedByDebugger(boolean stopped) {
     synchronized (context) {

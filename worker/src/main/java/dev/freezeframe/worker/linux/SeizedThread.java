@@ -1,0 +1,289 @@
+package dev.freezeframe.worker.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
+
+/**
+ * Makes a thread that the calling thread has seized execute system calls. The methods block until
+ * the thread has had a CPU, and fail with {@code ESRCH} once it has been killed.
+ */
+public final class SeizedThread {
+  /** Why the thread has stopped. */
+  public enum Stop {
+    /** After an interrupt, or in a group stop. The kernel restarts a call from here. */
+    EVENT,
+    SYSTEM_CALL,
+    /** In a new program. */
+    EXEC,
+    /** Before the delivery of a signal. */
+    SIGNAL
+  }
+
+  private static final int PTRACE_POKEDATA = 5;
+  private static final int PTRACE_CONT = 7;
+  private static final int PTRACE_SINGLESTEP = 9;
+  private static final int PTRACE_GETREGS = 12;
+  private static final int PTRACE_SETREGS = 13;
+  private static final int PTRACE_DETACH = 17;
+  private static final int PTRACE_SYSCALL = 24;
+  private static final int PTRACE_SEIZE = 0x4206;
+  private static final int PTRACE_INTERRUPT = 0x4207;
+  private static final int PTRACE_PEEKSIGINFO = 0x4209;
+  private static final int PTRACE_GETSIGMASK = 0x420a;
+  private static final int PTRACE_SETSIGMASK = 0x420b;
+
+  /** {@code PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL}. */
+  private static final int SEIZE_OPTIONS = 1 | 1 << 4 | 1 << 20;
+
+  private static final int PTRACE_EVENT_EXEC = 4;
+  private static final int SIGTRAP = 5;
+  private static final int SYSTEM_CALL_STATUS = SIGTRAP | 0x80;
+
+  /** The kernel would reset the handler of a blocked SIGTRAP at a single step. */
+  private static final long STEP_SIGNAL_MASK = ~(1L << (SIGTRAP - 1));
+
+  private static final int P_ALL = 0;
+  private static final int P_PID = 1;
+  private static final int WNOHANG = 1;
+  private static final int WSTOPPED = 2;
+  private static final int WEXITED = 4;
+  private static final int WNOWAIT = 0x1000000;
+
+  /** {@code __WNOTHREAD | __WALL}. */
+  private static final int OWN_TRACEES = 0x60000000;
+
+  private static final int CLD_TRAPPED = 4;
+  private static final int CODE_OFFSET = 8;
+  private static final int PID_OFFSET = 16;
+  private static final int STATUS_OFFSET = 24;
+
+  private static final int MAX_YIELD_COUNT = 200;
+  private static final long POLL_INTERVAL_NANOS = 100_000;
+
+  /** Holds the registers, a {@code siginfo_t} or a signal mask. */
+  private static final ThreadLocal<MemorySegment> BUFFER =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, Registers.COUNT));
+
+  private enum WaitMode {
+    /** The caller has no other tracee, so the wait follows an exec that changes the thread's ID. */
+    ANY_TRACEE,
+    BLOCKING,
+    /** The exit of a main thread is reported only after the caller has reaped the other threads. */
+    POLLING
+  }
+
+  private final MemorySegment buffer = BUFFER.get();
+  private final WaitMode waitMode;
+  private int threadId;
+
+  /** The status of the last stop, which is the signal of a {@link Stop#SIGNAL}. */
+  private int stopStatus;
+
+  private SeizedThread(int threadId, WaitMode waitMode) {
+    this.threadId = threadId;
+    this.waitMode = waitMode;
+  }
+
+  /**
+   * Seizes and interrupts a thread, unless it has exited, has a tracer or may not be traced. The
+   * calling thread must have no children and no other tracee, and must call {@link #release}.
+   */
+  public static Optional<SeizedThread> tryInterrupt(int threadId) {
+    if (SystemCall.PTRACE.tryInvokeFast(PTRACE_SEIZE, threadId, 0, SEIZE_OPTIONS, 0) < 0) {
+      return Optional.empty();
+    }
+    SystemCall.PTRACE.tryInvokeFast(PTRACE_INTERRUPT, threadId, 0, 0, 0);
+    return Optional.of(new SeizedThread(threadId, WaitMode.ANY_TRACEE));
+  }
+
+  /**
+   * Borrows a thread that the caller holds in a {@link Stop#EVENT}. The caller reaps it.
+   *
+   * @param leadsOtherThreads whether it is the main thread of a process that has further ones
+   */
+  public static SeizedThread borrowThread(int threadId, boolean leadsOtherThreads) {
+    return new SeizedThread(threadId, leadsOtherThreads ? WaitMode.POLLING : WaitMode.BLOCKING);
+  }
+
+  public int getThreadId() {
+    return threadId;
+  }
+
+  /** Returns false if the thread has been killed since its last stop. */
+  public boolean isHeld() {
+    return SystemCall.PTRACE.tryInvokeFast(PTRACE_GETREGS, threadId, 0, buffer.address(), 0) == 0;
+  }
+
+  public Registers readRegisters() throws ErrnoException {
+    sendRequest(PTRACE_GETREGS, 0, buffer.address());
+    return new Registers(buffer.toArray(JAVA_LONG));
+  }
+
+  public void writeRegisters(Registers registers) throws ErrnoException {
+    MemorySegment.copy(registers.getValues(), 0, buffer, JAVA_LONG, 0, Registers.COUNT);
+    sendRequest(PTRACE_SETREGS, 0, buffer.address());
+  }
+
+  /** Also writes to read-only memory, of which the process then has a private copy. */
+  public void writeWords(long address, long... words) throws ErrnoException {
+    for (int index = 0; index < words.length; index++) {
+      sendRequest(PTRACE_POKEDATA, address + (long) index * Long.BYTES, words[index]);
+    }
+  }
+
+  /** Returns the {@code si_code} of {@code signal} if it is pending for the whole process. */
+  public Optional<Integer> findPendingSignalCode(Signal signal) throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      // A struct ptrace_peeksiginfo_args for one entry of the shared queue.
+      MemorySegment request = arena.allocateFrom(JAVA_LONG, 0, 1L << Integer.SIZE | 1);
+      for (long index = 1;
+          SystemCall.PTRACE.invoke(
+                  PTRACE_PEEKSIGINFO, threadId, request.address(), buffer.address())
+              > 0;
+          index++) {
+        if (buffer.get(JAVA_INT, 0) == signal.getNumber()) {
+          return Optional.of(buffer.get(JAVA_INT, CODE_OFFSET));
+        }
+        request.set(JAVA_LONG, 0, index);
+      }
+      return Optional.empty();
+    }
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // The tracee can be waiting for this CPU.
+  public Stop waitForStop() throws ErrnoException {
+    int options = WSTOPPED | WEXITED | WNOWAIT | (waitMode == WaitMode.POLLING ? WNOHANG : 0);
+    for (int pollCount = 0; !tryWait(options); pollCount++) {
+      if (pollCount < MAX_YIELD_COUNT) {
+        Thread.yield();
+      } else {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
+    }
+    threadId = buffer.get(JAVA_INT, PID_OFFSET);
+    if (buffer.get(JAVA_INT, CODE_OFFSET) != CLD_TRAPPED) {
+      throw new ErrnoException("thread " + threadId, ErrnoException.ESRCH);
+    }
+    stopStatus = buffer.get(JAVA_INT, STATUS_OFFSET);
+    if (stopStatus >> Byte.SIZE == PTRACE_EVENT_EXEC) {
+      // After a change of the thread's ID, the kernel refuses requests until this is consumed.
+      tryWait(WSTOPPED | WNOHANG);
+    }
+    return switch (stopStatus >> Byte.SIZE) {
+      case 0 -> stopStatus == SYSTEM_CALL_STATUS ? Stop.SYSTEM_CALL : Stop.SIGNAL;
+      case PTRACE_EVENT_EXEC -> Stop.EXEC;
+      default -> Stop.EVENT;
+    };
+  }
+
+  /**
+   * Executes the {@code syscall} instruction at the instruction pointer of {@code call}, past any
+   * {@link SeccompFilter}, and returns the result. The caller restores the registers.
+   *
+   * @param interrupts whether a call that would block returns at once, as it does for a signal
+   */
+  public long executeCall(Registers call, boolean interrupts) throws IOException {
+    long signalMask = blockSignals(-1L);
+    try {
+      writeRegisters(
+          call.withArgument(
+              5, SeccompFilter.BYPASS_COOKIE | Integer.toUnsignedLong((int) call.getArgument(5))));
+      resumeUntil(PTRACE_SYSCALL, SYSTEM_CALL_STATUS);
+      if (interrupts) {
+        sendRequest(PTRACE_INTERRUPT, 0, 0);
+      }
+      resumeUntil(PTRACE_SYSCALL, SYSTEM_CALL_STATUS);
+      return readRegisters().getResult();
+    } finally {
+      writeSignalMask(signalMask);
+    }
+  }
+
+  /** Executes single instructions while their address matches {@code addressFilter}. */
+  public void stepWhile(LongPredicate addressFilter, int maxStepCount) throws IOException {
+    long signalMask = blockSignals(STEP_SIGNAL_MASK);
+    try {
+      for (int count = 0; addressFilter.test(readRegisters().getInstructionPointer()); count++) {
+        if (count == maxStepCount) {
+          throw new IOException("thread %d needs over %d steps".formatted(threadId, count));
+        }
+        resumeUntil(PTRACE_SINGLESTEP, SIGTRAP);
+      }
+    } finally {
+      writeSignalMask(signalMask);
+    }
+  }
+
+  /** Moves the thread to a {@link Stop#EVENT}, in which it executes no instruction. */
+  public void trapAgain() throws ErrnoException {
+    int signal = 0;
+    do {
+      sendRequest(PTRACE_INTERRUPT, 0, 0);
+      sendRequest(PTRACE_CONT, 0, signal);
+      signal = waitForStop() == Stop.SIGNAL ? stopStatus : 0;
+    } while (signal != 0);
+  }
+
+  /** Detaches from a thread of {@link #tryInterrupt}, or passes it to its parent if it has died. */
+  public void release() {
+    while (SystemCall.PTRACE.tryInvokeFast(PTRACE_DETACH, threadId, 0, 0, 0) < 0) {
+      try {
+        waitForStop();
+      } catch (ErrnoException _) {
+        new Ptrace().reapThread(threadId, threadId);
+        return;
+      }
+    }
+  }
+
+  /** SIGSTOP cannot be blocked, so it is passed on and takes effect after the detachment. */
+  private void resumeUntil(int request, int expectedStatus) throws IOException {
+    int signal = 0;
+    while (true) {
+      sendRequest(request, 0, signal);
+      Stop stop = waitForStop();
+      if (stopStatus == expectedStatus) {
+        return;
+      }
+      signal = stop == Stop.SIGNAL ? stopStatus : 0;
+      if (signal != 0 && signal != Signal.STOP.getNumber()) {
+        throw new IOException("thread %d has raised signal %d".formatted(threadId, signal));
+      }
+    }
+  }
+
+  /** Returns the previous mask. */
+  private long blockSignals(long newMask) throws ErrnoException {
+    sendRequest(PTRACE_GETSIGMASK, Long.BYTES, buffer.address());
+    long signalMask = buffer.get(JAVA_LONG, 0);
+    writeSignalMask(newMask);
+    return signalMask;
+  }
+
+  private void writeSignalMask(long signalMask) throws ErrnoException {
+    buffer.set(JAVA_LONG, 0, signalMask);
+    sendRequest(PTRACE_SETSIGMASK, Long.BYTES, buffer.address());
+  }
+
+  private boolean tryWait(int options) throws ErrnoException {
+    int idType = waitMode == WaitMode.ANY_TRACEE ? P_ALL : P_PID;
+    if (SystemCall.WAITID.tryInvokeFast(
+            idType, threadId, buffer.address(), options | OWN_TRACEES, 0)
+        < 0) {
+      throw new ErrnoException("thread " + threadId, ErrnoException.ESRCH);
+    }
+    return buffer.get(JAVA_INT, PID_OFFSET) != 0;
+  }
+
+  private void sendRequest(int request, long address, long data) throws ErrnoException {
+    SystemCall.PTRACE.checkResult(
+        SystemCall.PTRACE.tryInvokeFast(request, threadId, address, data, 0));
+  }
+}

@@ -1,0 +1,234 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.freezer.BlockedCall;
+import dev.freezeframe.worker.freezer.TaskFreezer;
+import dev.freezeframe.worker.linux.EventLoop;
+import dev.freezeframe.worker.linux.Ptrace;
+import dev.freezeframe.worker.time.StoppedProcess;
+import dev.freezeframe.worker.time.VirtualTime;
+import dev.freezeframe.worker.tracer.StopHooks;
+import dev.freezeframe.worker.tracer.StoppedTask;
+import dev.freezeframe.worker.tracer.TaskThread;
+import dev.freezeframe.worker.tracer.Tracee;
+import dev.freezeframe.worker.tracer.TraceeSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Drives a sandbox's {@link VirtualTime} from its stops. Runs on the tracer thread. */
+final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
+  private static final Duration TRAP_TIMEOUT = Duration.ofSeconds(1);
+
+  private final VirtualTime time;
+  private final EventLoop loop;
+  private final Supplier<TaskFreezer> freezer;
+  private final Consumer<Disturbance> leakListener;
+
+  /** Present from the confirmation of a stop until its thaw. */
+  private Optional<StoppedTask> stoppedTask = Optional.empty();
+
+  private Optional<TraceeSet> tracees = Optional.empty();
+
+  VirtualTimeHooks(
+      VirtualTime time,
+      EventLoop loop,
+      Supplier<TaskFreezer> freezer,
+      Consumer<Disturbance> leakListener) {
+    this.time = time;
+    this.loop = loop;
+    this.freezer = freezer;
+    this.leakListener = leakListener;
+    time.connectTask(this, leakListener);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> interruptThread(int pid, int threadId) {
+    return freezer
+        .get()
+        .submitAction(
+            true,
+            runningTracees -> {
+              if (freezer.get().isStopped()) {
+                return true;
+              }
+              time.sampleThread(threadId);
+              return runningTracees.seizeThread(new TaskThread(pid, threadId)).isPresent();
+            });
+  }
+
+  /**
+   * Stops the shell of a command that has not started, sets back its clocks and thaws it.
+   * Thread-safe.
+   */
+  CompletableFuture<Boolean> inheritClockOffset(Duration offset) {
+    var stopped = new CompletableFuture<Boolean>();
+    TaskFreezer.Listener listener =
+        new TaskFreezer.Listener() {
+          @Override
+          public void onStopped(List<BlockedCall> blockedCalls) {
+            stopped.complete(true);
+          }
+
+          @Override
+          public void onContinued() {}
+        };
+    return freezer
+        .get()
+        .requestStop(listener)
+        .thenCompose(_ -> stopped)
+        .thenCompose(_ -> freezer.get().submitAction(false, _ -> applyClockOffset(offset)))
+        .thenCompose(_ -> freezer.get().prepareThaw())
+        .thenCompose(_ -> freezer.get().thaw());
+  }
+
+  private boolean applyClockOffset(Duration offset) {
+    suspendTimers(stoppedTask.orElseThrow());
+    time.inheritOffset(offset);
+    return true;
+  }
+
+  @Override
+  public void raisePriority(int pid, int threadId) {
+    tracees.ifPresent(found -> found.raisePriority(new TaskThread(pid, threadId)));
+  }
+
+  @Override
+  public void beforeStop() {
+    time.beginStop();
+  }
+
+  @Override
+  public void beforeInterrupt(TaskThread thread) {
+    time.sampleThread(thread.threadId());
+  }
+
+  @Override
+  public void afterInterrupt(TaskThread thread) {
+    time.recordInterrupt(thread.threadId());
+  }
+
+  @Override
+  public void afterStop(StoppedTask task) {
+    stoppedTask = Optional.of(task);
+    tracees = Optional.of(task.tracees());
+    time.confirmStop();
+    long delayNanos = time.getSuspensionDelay().toNanos();
+    loop.submitAction(() -> loop.scheduleAction(delayNanos, () -> suspendLater(task)));
+  }
+
+  private void suspendLater(StoppedTask task) {
+    var _ =
+        freezer
+            .get()
+            .submitAction(
+                false,
+                _ -> {
+                  boolean isCurrent = stoppedTask.filter(found -> isSame(found, task)).isPresent();
+                  if (isCurrent) {
+                    suspendTimers(task);
+                  }
+                  return isCurrent;
+                });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Successive stops can be equal.
+  private static boolean isSame(StoppedTask first, StoppedTask second) {
+    return first == second;
+  }
+
+  @Override
+  public void beforeHandover(StoppedTask task, int pid) {
+    suspendTimers(task);
+    time.recordHandover(pid, listProcesses(task));
+  }
+
+  /** The filter of virtual time tells whether a debugger of the task notices a completion. */
+  @Override
+  public void beforeThaw(StoppedTask task) {
+    time.examineWaits(listProcesses(task));
+    if (time.needsSuspension()
+        || task.tracees().listTracees().stream().anyMatch(Tracee::hasShortenedCall)) {
+      suspendTimers(task);
+    }
+    time.reportExposure(listProcesses(task));
+    if (task.signaled()) {
+      time.checkSignaledThreads(listUntracedThreadIds(task), task.pids());
+    }
+  }
+
+  @Override
+  public void beforeRelease(StoppedTask task) {
+    stoppedTask = Optional.empty();
+    time.endStop(listProcesses(task), listUntracedThreadIds(task));
+  }
+
+  @Override
+  public void afterContinue(StoppedTask task, List<Integer> signaledPids) {
+    time.discardStopSignals(signaledPids, listProcesses(task));
+  }
+
+  @Override
+  public void beforeDetach(Tracee tracee) {
+    TaskThread thread = tracee.getThread();
+    time.recordEndOfTracing(thread.threadId());
+    time.releaseThread(thread.pid(), thread.threadId());
+    if (!time.hasFilter() && tracee.hasShortenedCall()) {
+      leakListener.accept(
+          new Disturbance(
+              "a thread was traced until the end of its call, so that no debugger could attach",
+              /* affectsSuccess= */ false));
+    }
+  }
+
+  @Override
+  public void beforeEndOfTracing(TaskThread thread) {
+    time.recordEndOfTracing(thread.threadId());
+  }
+
+  @Override
+  public void afterClose() {
+    time.close();
+  }
+
+  private void suspendTimers(StoppedTask task) {
+    time.suspendTimers(listProcesses(task), listUntracedThreadIds(task));
+  }
+
+  private static List<Integer> listUntracedThreadIds(StoppedTask task) {
+    return task.untracedThreads().stream()
+        .map(TaskThread::threadId)
+        .filter(threadId -> task.tracees().findTracee(threadId).isEmpty())
+        .toList();
+  }
+
+  private List<StoppedProcess> listProcesses(StoppedTask task) {
+    List<Tracee> allTracees = task.tracees().listTracees();
+    Map<Integer, List<Integer>> threadIdsByPid = new LinkedHashMap<>();
+    task.pids().forEach(pid -> threadIdsByPid.put(pid, new ArrayList<>()));
+    for (Tracee tracee : allTracees) {
+      TaskThread thread = tracee.getThread();
+      deliverSignals(task.tracees(), tracee);
+      if (tracee.isHeld()) {
+        threadIdsByPid.computeIfAbsent(thread.pid(), _ -> new ArrayList<>()).add(thread.threadId());
+      }
+    }
+    return threadIdsByPid.entrySet().stream()
+        .map(entry -> new StoppedProcess(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** An injected call would discard a signal that the thread was about to receive. */
+  private static void deliverSignals(TraceeSet tracees, Tracee tracee) {
+    while (tracee.findTrap().map(Ptrace.Trap::getDequeuedSignal).orElse(0) != 0) {
+      tracee.trapAgain(tracee.findTrap().orElseThrow().getDequeuedSignal());
+      tracees.waitForTraps(List.of(tracee), TRAP_TIMEOUT);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.freezeframe.worker.time;
+
+import static dev.freezeframe.worker.time.CallInjector.BUFFER;
+import static dev.freezeframe.worker.time.Timespec.MICROSECONDS;
+import static dev.freezeframe.worker.time.Timespec.NANOSECONDS;
+
+import dev.freezeframe.worker.linux.KernelClock;
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.ThreadStatus;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The alarm and the POSIX timers of one process, which only its own threads can set. */
+final class ProcessTimers {
+  private static final int SETITIMER = 38;
+  private static final int TIMER_SETTIME = 223;
+  private static final int TIMER_GETTIME = 224;
+  private static final int ITIMER_REAL = 0;
+  private static final int SIGALRM = 14;
+
+  /** Stands for {@code ITIMER_REAL}, which {@code alarm} sets too. */
+  private static final PosixTimer ALARM = new PosixTimer(-1, SIGALRM, KernelClock.MONOTONIC);
+
+  /** The timers that the last suspension has disarmed. */
+  private Map<PosixTimer, TimerSetting> settings = Map.of();
+
+  /**
+   * Disarms the timers, and returns whether one may have expired since the stop.
+   *
+   * @param offsetNanos the clock offset with which they were armed
+   */
+  boolean suspendTimers(CallInjector injector, int threadId, long offsetNanos) throws IOException {
+    Map<PosixTimer, TimerSetting> previousSettings = settings;
+    settings = new HashMap<>();
+    List<PosixTimer> timers = PosixTimer.listTimers(threadId);
+    for (PosixTimer timer : timers) {
+      long startNanos = System.nanoTime();
+      long[] words = injector.injectWithBuffer(TIMER_GETTIME, new long[4], timer.id(), BUFFER);
+      // timer_settime would discard the pending signal of a timer that has expired.
+      if (TimerSetting.isArmed(words)) {
+        settings.put(
+            timer, TimerSetting.decodeSetting(words, NANOSECONDS, startNanos, offsetNanos));
+      }
+    }
+    long pendingSignals = timers.isEmpty() ? 0 : readPendingSignals(threadId);
+    for (PosixTimer timer : settings.keySet()) {
+      injector.injectWithBuffer(TIMER_SETTIME, new long[4], timer.id(), 0, BUFFER, 0);
+    }
+    settings.replaceAll(
+        (timer, setting) -> setting.rewindPeriods(isPending(timer, pendingSignals) ? 1 : 0));
+    suspendAlarm(injector, offsetNanos);
+    settings.replaceAll(
+        (timer, setting) ->
+            previousSettings.containsKey(timer)
+                ? setting.alignWith(previousSettings.get(timer))
+                : setting);
+    return TaskAccess.readStatus(threadId).hasSignal("ShdPnd", SIGALRM)
+        || timers.stream().anyMatch(timer -> isPending(timer, pendingSignals));
+  }
+
+  boolean hasSuspendedTimer() {
+    return !settings.isEmpty();
+  }
+
+  void resumeTimers(CallInjector injector, long offsetNanos) throws IOException {
+    for (Map.Entry<PosixTimer, TimerSetting> entry : settings.entrySet()) {
+      PosixTimer timer = entry.getKey();
+      TimerSetting setting = entry.getValue();
+      if (timer.equals(ALARM)) {
+        long startNanos = System.nanoTime();
+        injector.injectWithBuffer(
+            SETITIMER, setting.encodeRelative(offsetNanos), ITIMER_REAL, BUFFER, 0);
+        entry.setValue(setting.withError(System.nanoTime() - startNanos + MICROSECONDS));
+      } else {
+        long[] words = setting.encodeAbsolute(timer.clockId(), offsetNanos);
+        injector.injectWithBuffer(
+            TIMER_SETTIME, words, timer.id(), TimeCall.TIMER_ABSTIME, BUFFER, 0);
+        entry.setValue(setting.withError(0));
+      }
+    }
+  }
+
+  private void suspendAlarm(CallInjector injector, long offsetNanos) throws IOException {
+    long startNanos = System.nanoTime();
+    long[] words = injector.injectWithBuffer(SETITIMER, new long[4], ITIMER_REAL, BUFFER, BUFFER);
+    TimerSetting setting = TimerSetting.decodeSetting(words, MICROSECONDS, startNanos, offsetNanos);
+    if (TimerSetting.isArmed(words)) {
+      settings.put(ALARM, setting);
+    } else if (setting.intervalNanos() > 0) {
+      // The kernel starts the next period only at the delivery of the pending signal.
+      settings.put(ALARM, setting.rewindPeriods(-1).withError(setting.intervalNanos()));
+    }
+  }
+
+  private static boolean isPending(PosixTimer timer, long pendingSignals) {
+    return timer.signal() > 0 && (pendingSignals >>> (timer.signal() - 1) & 1) == 1;
+  }
+
+  private static long readPendingSignals(int anyThreadId) throws IOException {
+    long signals = 0;
+    for (int threadId : ProcessTable.listThreadIds(anyThreadId)) {
+      ThreadStatus status = TaskAccess.readStatus(threadId);
+      signals |= status.getSignalMask("SigPnd") | status.getSignalMask("ShdPnd");
+    }
+    return signals;
+  }
+}

@@ -1,0 +1,206 @@
+package dev.freezeframe.worker.time;
+
+import dev.freezeframe.worker.linux.SeccompCall;
+import dev.freezeframe.worker.linux.SeizedThread;
+import dev.freezeframe.worker.linux.ThreadStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Answers the {@link TimeCall}s of a task whose virtual time is active. A listener can change
+ * neither arguments nor results, so the caller is traced for the length of one call. Between calls,
+ * the task's own debuggers and leak checkers can attach. Thread-safe.
+ */
+final class TrappedCalls {
+  private static final long RETRY_INTERVAL_NANOS = 100_000;
+
+  /** For this long a call leaves its thread to a stop that has begun. */
+  private static final Duration STOP_PRECEDENCE = Duration.ofMillis(100);
+
+  /** The tracer that has refused an attachment can have detached before its ID is read. */
+  private static final int MAX_REFUSAL_COUNT = 10;
+
+  private static final int X32_CALL_BIT = 0x40000000;
+
+  /** On i386: stime, settimeofday, adjtimex, and both forms of clock_settime and clock_adjtime. */
+  private static final Set<Integer> I386_CLOCK_SETTERS = Set.of(25, 79, 124, 264, 343, 404, 405);
+
+  private final VdsoImage image;
+  private final VirtualClock clock;
+  private final CallTranslator translator;
+  private final Leaks leaks;
+
+  /** The threads that the task's tracer has interrupted, and has yet to release. */
+  private final Set<Integer> interruptedThreadIds = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean stopping;
+
+  TrappedCalls(VdsoImage image, VirtualClock clock, Leaks leaks) {
+    this.image = image;
+    this.clock = clock;
+    this.leaks = leaks;
+    translator = new CallTranslator(image, clock);
+  }
+
+  void setStopping(boolean isStopping) {
+    stopping = isStopping;
+  }
+
+  void recordInterrupt(int threadId) {
+    interruptedThreadIds.add(threadId);
+  }
+
+  void recordRelease(int threadId) {
+    interruptedThreadIds.remove(threadId);
+  }
+
+  /** Returns whether {@code call} needs no {@link #handleCall}. Does not block. */
+  boolean canContinue(SeccompCall call) {
+    return !isForeignCall(call)
+        && TimeCall.findCall(call.getNumber())
+            .map(kind -> OldFiles.isOldFile(kind, call, clock.getFileTimes()))
+            .orElse(true);
+  }
+
+  private static boolean isForeignCall(SeccompCall call) {
+    return !call.hasNativeArchitecture() || (call.getNumber() & X32_CALL_BIT) != 0;
+  }
+
+  /** Blocks until the call has been answered. The calling thread must have no children. */
+  void handleCall(SeccompCall call) {
+    int threadId = call.getThreadId();
+    if (isForeignCall(call)) {
+      leaks.reportLeak(threadId, "makes 32-bit system calls");
+      boolean refuses =
+          call.hasNativeArchitecture() || I386_CLOCK_SETTERS.contains(call.getNumber());
+      var _ = refuses ? call.failCall(CallResults.ENOSYS) : call.continueCall();
+      return;
+    }
+    try {
+      Optional<TimeCall> kind = TimeCall.findCall(call.getNumber());
+      if (kind.isEmpty() || !tryAnswerCall(kind.get(), call)) {
+        call.continueCall();
+      }
+    } catch (IOException e) {
+      if (call.isPending()) {
+        leaks.reportFailure(threadId, e);
+        call.continueCall();
+      }
+    }
+  }
+
+  /** Returns false if the call has to execute unchanged. */
+  private boolean tryAnswerCall(TimeCall kind, SeccompCall call) throws IOException {
+    int threadId = call.getThreadId();
+    switch (kind) {
+      case CLOCK_SETTIME, SETTIMEOFDAY, ADJTIMEX, CLOCK_ADJTIME -> {
+        call.failCall(CallResults.EPERM);
+        leaks.reportPossibleFailure(threadId, "was refused " + kind.getName());
+        return true;
+      }
+      // The deadlines in a ring cannot be translated. Event loops fall back to ordinary calls.
+      case IO_URING_SETUP -> {
+        leaks.reportPossibleFailure(threadId, "was refused an io_uring");
+        call.failCall(CallResults.ENOSYS);
+        return true;
+      }
+      case CONNECT -> {
+        if (OutsidePeers.isRemoteAddress(threadId, call.getArgument(1))) {
+          leaks.reportPossibleFailure(threadId, "connected to a machine whose clock did not stop");
+        }
+        return false;
+      }
+      case SECCOMP -> {
+        if (TimeCall.requestsListener(call)) {
+          leaks.reportLeak(threadId, "installs a seccomp listener, of which it can have only one");
+        }
+        return false;
+      }
+      default -> {}
+    }
+    if (hasUntranslatableDeadline(kind, call)) {
+      leaks.reportLeak(threadId, "passes a deadline to " + kind.getName());
+      return false;
+    }
+    if (!needsTranslation(kind, call)) {
+      return false;
+    }
+    Optional<SeizedThread> thread = seizeCaller(call);
+    if (thread.isPresent()) {
+      try {
+        // An exec in another thread kills a main thread, and takes over its ID.
+        if (call.isPending()) {
+          translator.translateCall(kind, call, thread.get());
+        }
+      } catch (IOException e) {
+        if (call.isPending() || thread.get().isHeld()) {
+          leaks.reportFailure(thread.get().getThreadId(), e);
+        }
+      } finally {
+        // The thread cannot stop, as its release requires, while it waits for an answer.
+        call.continueCall();
+        thread.get().release();
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasUntranslatableDeadline(TimeCall kind, SeccompCall call) {
+    return switch (kind) {
+      case FUTEX_WAITV, FUTEX_WAIT, MQ_TIMEDSEND, MQ_TIMEDRECEIVE -> true;
+      case FUTEX ->
+          (call.getArgument(1) & TimeCall.FUTEX_COMMAND_MASK) != TimeCall.FUTEX_WAIT_BITSET;
+      default -> false;
+    };
+  }
+
+  private boolean needsTranslation(TimeCall kind, SeccompCall call) throws IOException {
+    return switch (kind) {
+      // Without a usable clock source the vDSO makes this call, and the stub corrects its result.
+      case CLOCK_GETTIME ->
+          !Vdso.locateVdso(image, call.getThreadId()).containsAddress(call.getInstructionPointer());
+      case CLOCK_NANOSLEEP -> VirtualClock.isVirtual((int) call.getArgument(0));
+      case PTRACE -> false;
+      default -> true;
+    };
+  }
+
+  /** Returns nothing if the thread is being stopped, in which case it repeats the call later. */
+  private Optional<SeizedThread> seizeCaller(SeccompCall call) throws IOException {
+    int threadId = call.getThreadId();
+    long startNanos = System.nanoTime();
+    int refusalCount = 0;
+    while (!hasPendingInterrupt(threadId)) {
+      if (!stopping || System.nanoTime() - startNanos > STOP_PRECEDENCE.toNanos()) {
+        Optional<SeizedThread> thread = SeizedThread.tryInterrupt(threadId);
+        if (thread.isPresent()) {
+          return thread;
+        }
+        ThreadStatus status = TaskAccess.readStatus(threadId);
+        int tracerId = status.getNumber("TracerPid");
+        if (status.hasExited()
+            || (!TaskAccess.isWorkerThread(tracerId) && ++refusalCount > MAX_REFUSAL_COUNT)) {
+          throw new IOException(tracerId == 0 ? "it may not be traced" : "it has a tracer");
+        }
+      }
+      LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
+    }
+    call.failCall(CallResults.ERESTARTNOINTR);
+    return Optional.empty();
+  }
+
+  /**
+   * Without an interrupt, the thread would see the kernel's restart code as an error. An entry can
+   * be that of a main thread which an exec has replaced, but the tracer removes it before it seizes
+   * the successor. So the entry counts only if it is found after the thread's tracer.
+   */
+  private boolean hasPendingInterrupt(int threadId) throws IOException {
+    return interruptedThreadIds.contains(threadId)
+        && TaskAccess.isWorkerThread(TaskAccess.readStatus(threadId).getNumber("TracerPid"))
+        && interruptedThreadIds.contains(threadId);
+  }
+}

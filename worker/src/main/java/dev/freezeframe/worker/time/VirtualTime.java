@@ -1,0 +1,402 @@
+package dev.freezeframe.worker.time;
+
+import static dev.freezeframe.worker.disturbance.DelayRecord.TOLERANCE;
+import static java.util.stream.Collectors.toSet;
+
+import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.linux.AttachmentCounter;
+import dev.freezeframe.worker.linux.SeccompFilter;
+import dev.freezeframe.worker.linux.SeccompListener;
+import dev.freezeframe.worker.linux.SeizedThread;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Hides the stops of one task from it. Unless stated otherwise, the methods must be called on the
+ * thread that stops the task with ptrace, in this order:
+ *
+ * <ol>
+ *   <li>{@link #beginStop}, and for each thread {@link #sampleThread} and {@link #recordInterrupt}.
+ *       Only these delay the confirmation of the stop.
+ *   <li>{@link #confirmStop} stops the clock.
+ *   <li>{@link #suspendTimers} makes the stop invisible. The first time, it patches each process's
+ *       vDSO and installs a seccomp filter. A task whose stops are short has nothing installed.
+ *   <li>{@link #endStop} starts the clock and the timers, and {@link #releaseThread} each wait.
+ * </ol>
+ *
+ * <p>What cannot be hidden is reported as a disturbance.
+ */
+public final class VirtualTime {
+  /** Stops of up to this length in total stay visible. */
+  public static final Duration ACTIVATION_THRESHOLD = Duration.ofMillis(100);
+
+  /** The thread that stops the task. */
+  public interface Tracer {
+    /**
+     * Stops and releases one thread of the running task. The result is false if the thread cannot
+     * be traced. Thread-safe.
+     */
+    CompletableFuture<Boolean> interruptThread(int pid, int threadId);
+
+    /** Lets a held thread get a CPU promptly for an injected call. */
+    void raisePriority(int pid, int threadId);
+  }
+
+  /** How a process has last run. It differs from the task's state if no thread of it was held. */
+  private record ProcessState(long offsetNanos, boolean hasFilter) {}
+
+  /** What exists only if the machine supports virtual time. */
+  private record Parts(TrappedCalls calls, TaskFilter filter, TaskProcesses processes) {}
+
+  private final VirtualTimeService service;
+  private final Leaks leaks = new Leaks();
+  private final VirtualClock clock = new VirtualClock();
+  private final WaitDeadlines deadlines = new WaitDeadlines(this::getTracer, leaks);
+  private final InterruptedWaits waits = new InterruptedWaits(clock, deadlines);
+  private final StopSignals stopSignals = new StopSignals(this::inspectProcess, leaks);
+  private final Optional<Parts> parts;
+  private final Map<Integer, ProcessState> lateProcesses = new HashMap<>();
+  private volatile Optional<Tracer> tracer = Optional.empty();
+  private Optional<ClockStop> currentStop = Optional.empty();
+  private long stoppedNanos;
+
+  /** The total length of the stops that had an exposure. */
+  private long exposedNanos;
+
+  /** Whether every process has a filter with the rules of virtual time, or inherits one. */
+  private volatile boolean hasFilter;
+
+  private boolean active;
+
+  VirtualTime(VirtualTimeService service, AttachmentCounter attachments) {
+    this.service = service;
+    parts = service.findSupport().map(support -> createParts(support, attachments));
+  }
+
+  private Parts createParts(VirtualTimeService.Support support, AttachmentCounter attachments) {
+    var calls = new TrappedCalls(support.image(), clock, leaks);
+    var filter = new TaskFilter(support.pool(), calls, attachments, leaks);
+    return new Parts(calls, filter, new TaskProcesses(support, filter, this::getTracer));
+  }
+
+  /** Must precede the first stop. {@code leakListener} is called on any thread. */
+  public void connectTask(Tracer taskTracer, Consumer<Disturbance> leakListener) {
+    tracer = Optional.of(taskTracer);
+    leaks.setListener(leakListener);
+  }
+
+  /** Returns the interceptor for {@link VirtualTimeService#extendFilter}. Thread-safe. */
+  public SeccompListener.Interceptor shareListener(SeccompFilter handlerFilter) {
+    return parts
+        .map(found -> found.filter().shareListener(handlerFilter))
+        .orElse(SeccompListener.Interceptor.NONE);
+  }
+
+  /** Records whether the kernel has accepted that filter. Thread-safe. */
+  public void setStartsWithFilter(boolean accepted) {
+    hasFilter = accepted;
+  }
+
+  /** Returns whether calls of the task wait for the worker. Thread-safe. */
+  public boolean hasFilter() {
+    return hasFilter;
+  }
+
+  /** Returns when a signal was last found to have ended such a wait. Thread-safe. */
+  public OptionalLong findLastCancellationNanos() {
+    return parts
+        .map(found -> found.filter().findLastCancellationNanos())
+        .orElse(OptionalLong.empty());
+  }
+
+  public void beginStop() {
+    currentStop = Optional.of(new ClockStop());
+    waits.beginStop();
+    parts.ifPresent(found -> found.calls().setStopping(true));
+  }
+
+  /** Must precede the thread's interrupt. */
+  public void sampleThread(int threadId) {
+    try {
+      if (parts.isPresent()) {
+        waits.sampleThread(threadId);
+      }
+    } catch (IOException _) {
+      // A thread that may not be examined may not be traced either, which suspendTimers reports.
+    }
+  }
+
+  /** Records that the thread will trap before its next instruction. */
+  public void recordInterrupt(int threadId) {
+    parts.ifPresent(found -> found.calls().recordInterrupt(threadId));
+  }
+
+  /** Undoes {@link #recordInterrupt}, before the thread can execute or its ID be reused. */
+  public void recordEndOfTracing(int threadId) {
+    parts.ifPresent(found -> found.calls().recordRelease(threadId));
+  }
+
+  /** Records that no thread can execute. */
+  public void confirmStop() {
+    ClockStop stop = currentStop.orElseThrow();
+    if (!stop.confirmed) {
+      stop.confirmed = true;
+      stop.startNanos = System.nanoTime();
+      clock.stop();
+    }
+  }
+
+  /**
+   * Returns how long {@link #suspendTimers} can wait, so that it slows no other task's stop. Only a
+   * timer that expires in the meantime makes that time visible.
+   */
+  public Duration getSuspensionDelay() {
+    return parts.filter(found -> found.processes().hasTimers()).isPresent()
+        ? Duration.ZERO
+        : ACTIVATION_THRESHOLD;
+  }
+
+  /** Returns whether the current stop may not end without {@link #suspendTimers}. */
+  public boolean needsSuspension() {
+    return active
+        || stoppedNanos + currentStop.orElseThrow().getLengthNanos()
+            > ACTIVATION_THRESHOLD.toNanos();
+  }
+
+  /** Prepares the held threads' waits for their restart, also in a stop that is not confirmed. */
+  public void examineWaits(List<StoppedProcess> processes) {
+    for (StoppedProcess process : processes) {
+      process.heldThreadIds().forEach(threadId -> examineWait(process.pid(), threadId));
+    }
+  }
+
+  /**
+   * Disarms the timers of a confirmed stop. Can be repeated for processes that have trapped since.
+   * If one process cannot be put under virtual time, none is, so that their clocks still agree.
+   *
+   * @param untracedThreadIds the live threads that the caller has not seized
+   */
+  public void suspendTimers(List<StoppedProcess> processes, List<Integer> untracedThreadIds) {
+    ClockStop stop = currentStop.orElseThrow();
+    examineWaits(processes);
+    if (!stop.confirmed) {
+      return;
+    }
+    List<TaskProcesses.Target> targets = new ArrayList<>();
+    Optional<String> obstacle =
+        service
+            .findObstacle()
+            .or(() -> findUntracedProcess(stop, untracedThreadIds))
+            .or(() -> inspectProcesses(stop, processes, targets));
+    stop.obstacle = obstacle.filter(_ -> stop.suspension.isEmpty());
+    if (stop.obstacle.isPresent()) {
+      return;
+    }
+    obstacle.ifPresent(leaks::reportLeak);
+    if (stop.suspension.isEmpty()) {
+      stop.suspension = Optional.of(new Suspension(clock, getProcesses(), leaks));
+      active = true;
+      parts.orElseThrow().filter().activateTranslation();
+    }
+    Suspension suspension = stop.suspension.get();
+    for (TaskProcesses.Target target : targets) {
+      suspension.suspendProcess(target, getState(target.process().pid()).offsetNanos());
+      lateProcesses.remove(target.process().pid());
+    }
+    Optional<String> finding = suspension.suspendDescriptors(processes);
+    stop.exposure = stop.exposure.or(() -> finding);
+  }
+
+  /** Sets back the clock of a task that has not started, if the stop has been suspended. */
+  public void inheritOffset(Duration offset) {
+    if (currentStop.orElseThrow().suspension.isPresent()) {
+      clock.inheritOffset(offset.toNanos());
+      currentStop.get().suspension.get().resetVisibleTime();
+    }
+  }
+
+  /** Records that the process {@code pid}, which is among {@code processes}, goes to a debugger. */
+  public void recordHandover(int pid, List<StoppedProcess> processes) {
+    ClockStop stop = currentStop.orElseThrow();
+    for (StoppedProcess process : processes) {
+      if (process.pid() == pid && stop.hasSuspendedProcess(pid)) {
+        for (int threadId : process.heldThreadIds()) {
+          try {
+            stop.recordHandover(threadId);
+          } catch (IOException e) {
+            leaks.reportFailure(threadId, e);
+          }
+        }
+      }
+    }
+  }
+
+  /** Reports what the current stop cannot hide if it ends now. */
+  public void reportExposure(List<StoppedProcess> processes) {
+    ClockStop stop = currentStop.orElseThrow();
+    stop.findContinuedThread(processes)
+        .ifPresent(threadId -> leaks.reportLeak(threadId, "has run on under a debugger"));
+    long totalNanos = exposedNanos + stop.getLengthNanos();
+    if (stop.findExposure().isEmpty()) {
+      if (stop.suspension.map(Suspension::getVisibleNanos).orElseGet(stop::getLengthNanos)
+          > TOLERANCE.toNanos()) {
+        leaks.reportVisibleStop(
+            stop.confirmed
+                ? "a timer expired before the worker could disarm it"
+                : "its clocks ran on, because one of its threads did not stop");
+      }
+    } else if (totalNanos > TOLERANCE.toNanos() && stop.suspension.isEmpty()) {
+      leaks.reportVisibleStop(stop.findExposure().orElseThrow());
+    } else if (totalNanos > ACTIVATION_THRESHOLD.toNanos()) {
+      leaks.report(stop.findExposure().orElseThrow(), totalNanos > TOLERANCE.toNanos());
+    }
+  }
+
+  /** Starts the clock and the timers. The threads have to be released at once. */
+  public void endStop(List<StoppedProcess> processes, List<Integer> untracedThreadIds) {
+    ClockStop stop = currentStop.orElseThrow();
+    examineWaits(processes);
+    if (needsSuspension()) {
+      suspendTimers(processes, untracedThreadIds);
+    }
+    reportExposure(processes);
+    if (stop.suspension.isPresent()) {
+      recordLateProcesses(stop, processes);
+      waits.dropExitedThreads();
+      hasFilter = true;
+      clock.startAfterHiddenStop();
+      stop.suspension.get().resumeTimers();
+    } else {
+      clock.startAfterVisibleStop();
+    }
+    stoppedNanos += stop.getLengthNanos();
+    exposedNanos += stop.findExposure().isPresent() ? stop.getLengthNanos() : 0;
+    currentStop = Optional.empty();
+    parts.ifPresent(found -> found.calls().setStopping(false));
+  }
+
+  /** Reports those {@code untracedThreadIds} of a stop with SIGSTOP whose task can notice it. */
+  public void checkSignaledThreads(List<Integer> untracedThreadIds, List<Integer> pids) {
+    stopSignals.checkUntracedThreads(untracedThreadIds, Set.copyOf(pids));
+  }
+
+  /**
+   * Takes back the SIGSTOP and SIGCONT of {@code signaledPids}, between endStop and the release.
+   */
+  public void discardStopSignals(List<Integer> signaledPids, List<StoppedProcess> processes) {
+    stopSignals.discardSignals(signaledPids, processes);
+  }
+
+  /** Must precede the detachment of each held thread of a running task. */
+  public void releaseThread(int pid, int threadId) {
+    if (parts.isEmpty()) {
+      return;
+    }
+    examineWait(pid, threadId);
+    try {
+      ProcessState lateState = lateProcesses.remove(pid);
+      if (lateState != null) {
+        updateLateProcess(new StoppedProcess(pid, List.of(threadId)), lateState);
+      }
+      stopSignals.updateLateProcess(pid, threadId);
+      waits.releaseThread(pid, SeizedThread.borrowThread(threadId, false));
+    } catch (IOException e) {
+      leaks.reportFailure(threadId, e);
+    }
+  }
+
+  /** Releases the resources once the task has ended. */
+  public void close() {
+    deadlines.cancelDeadlines();
+    currentStop.flatMap(stop -> stop.suspension).ifPresent(Suspension::close);
+  }
+
+  private Tracer getTracer() {
+    return tracer.orElseThrow();
+  }
+
+  private TaskProcesses getProcesses() {
+    return parts.orElseThrow().processes();
+  }
+
+  private TaskProcesses.Target inspectProcess(StoppedProcess process) throws IOException {
+    if (parts.isEmpty()) {
+      throw new IOException(service.findObstacle().orElseThrow());
+    }
+    return getProcesses().inspectProcess(process, getState(process.pid()).hasFilter());
+  }
+
+  private ProcessState getState(int pid) {
+    return lateProcesses.getOrDefault(pid, new ProcessState(clock.getOffsetNanos(), hasFilter));
+  }
+
+  private void examineWait(int pid, int threadId) {
+    try {
+      if (parts.isPresent()) {
+        waits.examineThread(pid, SeizedThread.borrowThread(threadId, false));
+      }
+    } catch (IOException e) {
+      if (currentStop.isPresent() && !TaskAccess.hasExited(threadId)) {
+        currentStop.get().exposure = Optional.of(Leaks.describeFailure(threadId, e));
+      }
+    }
+  }
+
+  /** A process that has been suspended can be left to a debugger until the end of the stop. */
+  private static Optional<String> findUntracedProcess(ClockStop stop, List<Integer> threadIds) {
+    return threadIds.stream()
+        .filter(threadId -> stop.suspension.filter(found -> found.hasThread(threadId)).isEmpty())
+        .findFirst()
+        .map(threadId -> TaskAccess.describeProcess(threadId) + " has a tracer or permits none");
+  }
+
+  /** Adds the processes that have yet to be suspended to {@code targets}, or names an obstacle. */
+  private Optional<String> inspectProcesses(
+      ClockStop stop, List<StoppedProcess> processes, List<TaskProcesses.Target> targets) {
+    for (StoppedProcess process : processes) {
+      if (process.heldThreadIds().isEmpty() || stop.hasSuspendedProcess(process.pid())) {
+        continue;
+      }
+      try {
+        targets.add(inspectProcess(process));
+      } catch (IOException e) {
+        if (!TaskAccess.hasExited(process.heldThreadIds().getFirst())) {
+          return Optional.of(Leaks.describeFailure(process.pid(), e));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void recordLateProcesses(ClockStop stop, List<StoppedProcess> processes) {
+    for (StoppedProcess process : processes) {
+      if (!stop.hasSuspendedProcess(process.pid())) {
+        lateProcesses.put(process.pid(), getState(process.pid()));
+      }
+    }
+    Set<Integer> pids = processes.stream().map(StoppedProcess::pid).collect(toSet());
+    lateProcesses.keySet().retainAll(pids);
+    getProcesses().retainProcesses(pids);
+  }
+
+  /** The timers of a process that was blocked in the kernel have run during the stops. */
+  private void updateLateProcess(StoppedProcess process, ProcessState state) throws IOException {
+    TaskProcesses.Target target = getProcesses().inspectProcess(process, state.hasFilter());
+    boolean hasExpiredTimer = getProcesses().suspendProcess(target, state.offsetNanos());
+    getProcesses().resumeProcess(target, clock.getOffsetNanos());
+    if (hasExpiredTimer && clock.getOffsetNanos() - state.offsetNanos() > TOLERANCE.toNanos()) {
+      leaks.reportVisibleStop(
+          TaskAccess.describeProcess(process.pid())
+              + " had a timer that expired while it was blocked in a call");
+    }
+  }
+}

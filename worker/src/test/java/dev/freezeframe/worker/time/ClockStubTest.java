@@ -1,0 +1,88 @@
+package dev.freezeframe.worker.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.worker.linux.SeizedThread;
+import java.io.BufferedReader;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@EnabledOnOs(architectures = "amd64")
+class ClockStubTest {
+  @Test
+  void codeAndPositionsMatchTheListing(@TempDir Path directory) throws Exception {
+    try (InputStream listing = ClockStub.class.getResourceAsStream("clock_stub.s")) {
+      Files.copy(listing, directory.resolve("stub.s"));
+    }
+
+    Process process =
+        new ProcessBuilder("sh", "-ec", "cc -c stub.s; objcopy -O binary stub.o code; nm -n stub.o")
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(process.inputReader().lines())
+        .containsExactly(
+            describeSymbol(ClockStub.CLOCK_OFFSET_POSITION, "clock_offset"),
+            describeSymbol(ClockStub.CLOCK_GETTIME_POSITION, "clock_gettime"),
+            describeSymbol(ClockStub.GETTIMEOFDAY_POSITION, "gettimeofday"),
+            describeSymbol(ClockStub.TIME_POSITION, "time"),
+            describeSymbol(ClockStub.ORIGINAL_POSITION, "original"));
+    assertThat(ClockStub.getCode())
+        .hasSize(ClockStub.CODE_BYTES)
+        .isEqualTo(Files.readAllBytes(directory.resolve("code")));
+  }
+
+  /** Some kernels leave no room at the end of their vDSO. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void patchedProcessSeesTheOffset(boolean usesTail) throws Exception {
+    Duration offset = Duration.ofDays(400);
+    String script =
+        "use Time::HiRes qw(gettimeofday clock_gettime); $| = 1; print qq($$\\n); <STDIN>;"
+            + " printf qq(%d\\n), $_ for time, scalar gettimeofday, clock_gettime(0)";
+    Process process = new ProcessBuilder("sh", "-c", "perl -e \"$0\"; :", script).start();
+    BufferedReader output = process.inputReader();
+    // The JDK would take the ptrace stops of a direct child for its exit.
+    int pid = Integer.parseInt(output.readLine());
+    long minSeconds = Instant.now().minus(offset).getEpochSecond() - 1;
+
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      executor.submit(() -> patchProcess(pid, usesTail, offset)).get();
+    }
+    process.getOutputStream().close();
+
+    assertThat(output.lines().map(Long::parseLong).toList())
+        .hasSize(3)
+        .allSatisfy(
+            seconds ->
+                assertThat(seconds)
+                    .isBetween(minSeconds, Instant.now().minus(offset).getEpochSecond()));
+  }
+
+  private static boolean patchProcess(int pid, boolean usesTail, Duration offset) throws Exception {
+    VdsoImage image = VdsoImage.readOwnImage(usesTail);
+    SeizedThread thread = SeizedThread.tryInterrupt(pid).orElseThrow();
+    try {
+      thread.waitForStop();
+      Vdso.locateVdso(image, pid).applyPatch(thread);
+      Vdso.locateVdso(image, pid).writeClockOffset(thread, offset.toNanos());
+      return true;
+    } finally {
+      thread.release();
+    }
+  }
+
+  private static String describeSymbol(int position, String name) {
+    return "%016x t %s".formatted(position, name);
+  }
+}
