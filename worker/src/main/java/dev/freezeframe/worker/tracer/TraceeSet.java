@@ -282,6 +282,8 @@ public final class TraceeSet {
   private void checkAttachments() {
     OptionalLong initialCount = initialRequestCount;
     if (initialCount.isPresent() && initialCount.getAsLong() != attachments.getRequestCount()) {
+      // The reason for a completion names the call.
+      context.completions().reportRemainingCompletions();
       reportInterruption("a debugger of the task tried to attach while the worker traced the task");
     }
   }
