@@ -16,7 +16,7 @@ time namespace 11 and CRIU 12. A prototype in C that patched the vDSO and inject
 | The wall clock | It stops, and file times are translated. The prototype passed 11 of 11 checks. | A running wall clock silently expires deadlines (10 of 11). Without the translation, `make` ignores edits and `meson setup` fails (4 of 11). |
 | When | After 100 ms of stops in total, and after the acknowledgement | A filter from the start cost the prototype's `make` 23% without any pause. |
 | Changing a call | Seize the caller for that call | A standing tracer breaks LeakSanitizer and gdb for the rest of the task. Patching call sites misses static and generated code. Neither was built. |
-| `stat` | Continue untraced if the file is old or missing | Answering in the worker would have to reproduce the task's mounts and credentials. |
+| `stat` | Traced like any other call | Answering in the worker would have to reproduce the task's mounts and credentials. Letting old files pass [gained nothing](#measurements). |
 | Copies of arguments | Slots in the vDSO's page | Space below the stack pointer can belong to another goroutine. |
 | Observed tasks | The rules are in their filter from the start. | A process can have only one listener. |
 | A held call of the task API | Stops the task | As a delay it reran every receiver that reads a clock. |
@@ -28,7 +28,8 @@ time namespace 11 and CRIU 12. A prototype in C that patched the vDSO and inject
   was built first here.
 - A thread in a frozen cgroup executes no injected call, so the cgroup is thawed while ptrace holds its threads.
 - A thread that calls `execve` takes the ID of the main thread. A record of that ID's pending interrupt then made a trapped call return the
-  kernel's restart code 513 to the program.
+  kernel's restart code 513 to the program. A translation also seized the successor of a caller that had just been killed, in 3 of about 300
+  stops of `StormTest`. It now checks that the call is still pending, and 3,200 stops showed no further case.
 - A process inside `vfork` cannot trap before its child has called `execve`, so its timers run on (`pause-expires-alarm-of-vfork-parent`).
 
 ## Tests that changed
@@ -39,4 +40,26 @@ stops the task. The fault checker no longer accepts a confirmed stop as the reas
 
 ## Measurements
 
-MEASUREMENTS
+All are from a 32-core VM with a load of 50 to 160, so they are rough.
+
+**The aim of at most 10% for `make -j` after a stop is missed**: it [costs](../docs/internals/virtual-time.md#costs) 40 to 50% with compiles of 70 ms. An attempt to
+save the ptrace stops looked each path up in the kernel's cache, and let the `stat` of an old or missing file continue. 93% of the calls
+did. These are medians of four alternating builds:
+
+| Variant | Seconds |
+| --- | --- |
+| Never stopped | 0.76 |
+| Old files continue, on one listener thread | 1.61 |
+| The same, with the lookups in parallel | 1.31 |
+| The same, without synchronous wake-ups: one thread, parallel | 1.28, 1.28 |
+| Every `stat` continues at once: with synchronous wake-ups, without | 1.76, 1.26 |
+
+So the round trip of the notification is the cost, not the translation. The lookup also let a file that changed just after it show its real time,
+and was removed. It was not alternated with the version that remains. Only a translation inside the process, without a trap, can reach the aim.
+
+The stop is no slower than without virtual time, although it samples each waiting thread. Three alternating series gave medians of 4 to 6 ms
+against 15 to 18 ms for 51 processes. The cause of that difference was not examined.
+
+The full corpus of `VirtualTimeTest` passes in five kinds of stop as root, and in the four without a cgroup as an ordinary user. As an ordinary user, Go's
+`time` tests had the same verdicts with 23 stops as without. With 60 stops, one of 1,078 tests in eleven CPython modules failed in addition. In a repetition that was
+`test_timerfd_TFD_TIMER_ABSTIME`, which allows 0.5 ms for two calls that took 2.4 ms.

@@ -79,11 +79,6 @@ public final class SeccompListener {
     SystemCall.IOCTL.tryInvoke(descriptor.getNumber(), IOCTL_SET_FLAGS, FLAG_SYNC_WAKE_UP);
   }
 
-  /** Leaves each caller on its own CPU, which suits many processes that compute between calls. */
-  public void disableSynchronousWakeups() {
-    SystemCall.IOCTL.tryInvoke(descriptor.getNumber(), IOCTL_SET_FLAGS, 0);
-  }
-
   /** Blocks until a call arrives. Returns false once no process has the filter. */
   public boolean receiveCall() {
     while (receiveAnyCall()) {

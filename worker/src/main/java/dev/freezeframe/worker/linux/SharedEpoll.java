@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.time.Duration;
 
 /**
  * An epoll instance on which several threads wait. An event wakes one of them, and its descriptor
@@ -55,20 +54,6 @@ public final class SharedEpoll {
     return new Event(
         event.get(JAVA_LONG_UNALIGNED, DATA_OFFSET),
         (event.get(JAVA_INT, 0) & Descriptor.POLLIN) != 0);
-  }
-
-  /** Waits for a descriptor that is not armed, and returns whether it has become readable. */
-  public boolean waitForInput(Descriptor descriptor, Duration timeout) {
-    MemorySegment buffer = EVENT.get();
-    // A struct pollfd, followed by a struct timespec.
-    buffer.setAtIndex(
-        JAVA_LONG, 0, (long) Descriptor.POLLIN << Integer.SIZE | descriptor.getNumber());
-    buffer.setAtIndex(JAVA_LONG, 1, timeout.toSeconds());
-    buffer.setAtIndex(JAVA_LONG, 2, timeout.toNanosPart());
-    return SystemCall.PPOLL.tryInvokeFast(buffer.address(), 1, buffer.address() + Long.BYTES, 0, 0)
-            > 0
-        && (buffer.getAtIndex(JAVA_LONG, 0) >>> (Integer.SIZE + Short.SIZE) & Descriptor.POLLIN)
-            != 0;
   }
 
   private long changeEntry(int operation, Descriptor descriptor, long key) {

@@ -53,11 +53,6 @@ final class FileTimes {
         .orElse(realNanos);
   }
 
-  synchronized boolean precedesIntervals(long realNanos) {
-    return intervalsByRealStart.isEmpty()
-        || realNanos <= intervalsByRealStart.firstKey() - stepNanos;
-  }
-
   synchronized long convertToReal(long virtualNanos) {
     return virtualNanos
         + findInterval(intervalsByVirtualStart, virtualNanos).map(Interval::offsetNanos).orElse(0L);

@@ -5,7 +5,6 @@ import dev.freezeframe.worker.linux.DescriptorKeeper;
 import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.SharedEpoll;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ListenerPool {
   private static final Logger LOGGER = LoggerFactory.getLogger(ListenerPool.class);
-  private static final Duration LINGER_TIME = Duration.ofMillis(2);
   private static final int MAX_WAITING_COUNT = 8;
   private static final Executor THREADS =
       Executors.newCachedThreadPool(
@@ -115,10 +113,7 @@ final class ListenerPool {
     }
     Optional<Runnable> answer;
     synchronized (entry.receiver()) {
-      // Calls come in bursts, and each return to the epoll would wake another thread.
-      do {
-        answer = entry.receiver().receiveCall();
-      } while (answer.isEmpty() && epoll.waitForInput(entry.descriptor(), LINGER_TIME));
+      answer = entry.receiver().receiveCall();
     }
     epoll.armDescriptor(entry.descriptor(), event.key());
     answer.ifPresent(Runnable::run);

@@ -60,7 +60,6 @@ final class TaskFilter {
    */
   void addListener(Descriptor descriptor, List<long[]> signalActions) throws IOException {
     var listener = new SeccompListener(descriptor, attachments, new Interceptor());
-    listener.disableSynchronousWakeups();
     var interruptions = new InterruptedCalls(listener, (_, _) -> InterruptedCalls.Cause.CALL);
     signalActions.forEach(interruptions::recordHandler);
     pool.addListener(descriptor, () -> receiveCall(listener, interruptions));

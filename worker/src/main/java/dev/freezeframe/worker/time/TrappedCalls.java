@@ -30,7 +30,6 @@ final class TrappedCalls {
   private static final Set<Integer> I386_CLOCK_SETTERS = Set.of(25, 79, 124, 264, 343, 404, 405);
 
   private final VdsoImage image;
-  private final VirtualClock clock;
   private final CallTranslator translator;
   private final Leaks leaks;
 
@@ -41,7 +40,6 @@ final class TrappedCalls {
 
   TrappedCalls(VdsoImage image, VirtualClock clock, Leaks leaks) {
     this.image = image;
-    this.clock = clock;
     this.leaks = leaks;
     translator = new CallTranslator(image, clock);
   }
@@ -60,10 +58,7 @@ final class TrappedCalls {
 
   /** Returns whether {@code call} needs no {@link #handleCall}. Does not block. */
   boolean canContinue(SeccompCall call) {
-    return !isForeignCall(call)
-        && TimeCall.findCall(call.getNumber())
-            .map(kind -> OldFiles.isOldFile(kind, call, clock.getFileTimes()))
-            .orElse(true);
+    return !isForeignCall(call) && TimeCall.findCall(call.getNumber()).isEmpty();
   }
 
   private static boolean isForeignCall(SeccompCall call) {

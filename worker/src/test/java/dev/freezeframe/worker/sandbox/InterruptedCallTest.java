@@ -115,7 +115,9 @@ class InterruptedCallTest {
       openGate(task, gate);
     }
 
-    assertUndisturbedSuccess(task);
+    // An unconfirmed stop installs no filter that would show a debugger, so a failure would rerun.
+    assertThat(task.waitForOutput()).isEmpty();
+    assertThat(task.sandbox().findDisturbance().filter(Disturbance::affectsSuccess)).isEmpty();
   }
 
   @Test
