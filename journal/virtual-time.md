@@ -30,6 +30,9 @@ time namespace 11 and CRIU 12. A prototype in C that patched the vDSO and inject
 - A thread that calls `execve` takes the ID of the main thread. A record of that ID's pending interrupt then made a trapped call return the
   kernel's restart code 513 to the program. A translation also seized the successor of a caller that had just been killed, in 3 of about 300
   stops of `StormTest`. It now checks that the call is still pending, and 3,200 stops showed no further case.
+- A model tester found what the corpus had missed. An injected call made the kernel forget an rseq critical section, which lost updates. Timers
+  that share a signal were taken for expired together. A disarmed timerfd with an interval was armed. A restarted sleep reported the remainder of its whole
+  request. An mtime in the future moved with the stop. Each now has a case.
 - A process inside `vfork` cannot trap before its child has called `execve`, so its timers run on (`pause-expires-alarm-of-vfork-parent`).
 
 ## Tests that changed

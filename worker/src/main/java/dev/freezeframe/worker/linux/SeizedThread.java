@@ -6,6 +6,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
@@ -26,6 +28,9 @@ public final class SeizedThread {
     SIGNAL
   }
 
+  /** A queued {@code siginfo_t}. {@code timerId} is valid only for the code {@code SI_TIMER}. */
+  public record PendingSignal(int number, int code, int timerId) {}
+
   private static final int PTRACE_POKEDATA = 5;
   private static final int PTRACE_CONT = 7;
   private static final int PTRACE_SINGLESTEP = 9;
@@ -38,6 +43,7 @@ public final class SeizedThread {
   private static final int PTRACE_PEEKSIGINFO = 0x4209;
   private static final int PTRACE_GETSIGMASK = 0x420a;
   private static final int PTRACE_SETSIGMASK = 0x420b;
+  private static final int PTRACE_GET_RSEQ_CONFIGURATION = 0x420f;
 
   /** {@code PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL}. */
   private static final int SEIZE_OPTIONS = 1 | 1 << 4 | 1 << 20;
@@ -62,6 +68,7 @@ public final class SeizedThread {
   private static final int CLD_TRAPPED = 4;
   private static final int CODE_OFFSET = 8;
   private static final int PID_OFFSET = 16;
+  private static final int TIMER_ID_OFFSET = 16;
   private static final int STATUS_OFFSET = 24;
 
   private static final int MAX_YIELD_COUNT = 200;
@@ -140,21 +147,37 @@ public final class SeizedThread {
 
   /** Returns the {@code si_code} of {@code signal} if it is pending for the whole process. */
   public Optional<Integer> findPendingSignalCode(Signal signal) throws ErrnoException {
+    return listPendingSignals(/* isShared= */ true).stream()
+        .filter(pending -> pending.number() == signal.getNumber())
+        .findFirst()
+        .map(PendingSignal::code);
+  }
+
+  /** Lists the queue of the whole process if {@code isShared}, and otherwise the thread's own. */
+  public List<PendingSignal> listPendingSignals(boolean isShared) throws ErrnoException {
+    List<PendingSignal> signals = new ArrayList<>();
     try (Arena arena = Arena.ofConfined()) {
-      // A struct ptrace_peeksiginfo_args for one entry of the shared queue.
-      MemorySegment request = arena.allocateFrom(JAVA_LONG, 0, 1L << Integer.SIZE | 1);
-      for (long index = 1;
-          SystemCall.PTRACE.invoke(
-                  PTRACE_PEEKSIGINFO, threadId, request.address(), buffer.address())
-              > 0;
-          index++) {
-        if (buffer.get(JAVA_INT, 0) == signal.getNumber()) {
-          return Optional.of(buffer.get(JAVA_INT, CODE_OFFSET));
-        }
-        request.set(JAVA_LONG, 0, index);
+      // A struct ptrace_peeksiginfo_args for one entry.
+      MemorySegment request =
+          arena.allocateFrom(JAVA_LONG, 0, 1L << Integer.SIZE | (isShared ? 1 : 0));
+      while (SystemCall.PTRACE.invoke(
+              PTRACE_PEEKSIGINFO, threadId, request.address(), buffer.address())
+          > 0) {
+        signals.add(
+            new PendingSignal(
+                buffer.get(JAVA_INT, 0),
+                buffer.get(JAVA_INT, CODE_OFFSET),
+                buffer.get(JAVA_INT, TIMER_ID_OFFSET)));
+        request.set(JAVA_LONG, 0, signals.size());
       }
-      return Optional.empty();
     }
+    return signals;
+  }
+
+  /** Returns the address of the thread's {@code struct rseq}, or 0 if it has registered none. */
+  public long readRseqAddress() throws ErrnoException {
+    sendRequest(PTRACE_GET_RSEQ_CONFIGURATION, Long.BYTES, buffer.address());
+    return buffer.get(JAVA_LONG, 0);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // The tracee can be waiting for this CPU.

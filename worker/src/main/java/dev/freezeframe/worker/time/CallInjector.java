@@ -45,7 +45,7 @@ final class CallInjector implements AutoCloseable {
 
   CallInjector(SeizedThread thread, Vdso vdso) throws IOException {
     this.thread = thread;
-    originalRegisters = thread.readRegisters();
+    originalRegisters = abortRestartableSequence(thread.readRegisters());
     callAddress = vdso.getCallAddress();
   }
 
@@ -116,6 +116,25 @@ final class CallInjector implements AutoCloseable {
 
   long injectCall(int number, long... arguments) throws IOException {
     return checkResult(number, tryInjectCall(number, arguments));
+  }
+
+  /**
+   * The kernel aborts the critical section of an rseq when a thread returns to it after a stop. An
+   * injected call returns elsewhere, so that the kernel would forget the section instead.
+   */
+  private Registers abortRestartableSequence(Registers registers) throws IOException {
+    int threadId = thread.getThreadId();
+    long rseqAddress = thread.readRseqAddress();
+    long sectionAddress =
+        rseqAddress == 0 ? 0 : memory.readLongs(threadId, rseqAddress + Long.BYTES, 1)[0];
+    if (sectionAddress == 0) {
+      return registers;
+    }
+    // The start_ip, post_commit_offset and abort_ip of a struct rseq_cs.
+    long[] section = memory.readLongs(threadId, sectionAddress + Long.BYTES, 3);
+    return Long.compareUnsigned(registers.getInstructionPointer() - section[0], section[1]) < 0
+        ? registers.withInstructionPointer(section[2])
+        : registers;
   }
 
   private long tryInjectCall(int number, long... arguments) throws IOException {

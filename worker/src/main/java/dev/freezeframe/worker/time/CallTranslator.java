@@ -10,6 +10,7 @@ import dev.freezeframe.worker.linux.Registers;
 import dev.freezeframe.worker.linux.SeccompCall;
 import dev.freezeframe.worker.linux.SeizedThread;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -81,16 +82,18 @@ final class CallTranslator {
       return;
     }
     long offsetNanos = clock.getOffsetNanos();
-    LongUnaryOperator subtractOffset = nanos -> nanos - offsetNanos;
-    LongUnaryOperator toVirtual = clock.getFileTimes()::convertToVirtual;
     switch (kind) {
       case STAT, LSTAT, FSTAT ->
-          rewriteTimes(thread, call.getArgument(1) + STAT_TIMES_OFFSET, 3, toVirtual);
-      case NEWFSTATAT ->
-          rewriteTimes(thread, call.getArgument(2) + STAT_TIMES_OFFSET, 3, toVirtual);
+          rewriteFileTimes(thread, call.getArgument(1) + STAT_TIMES_OFFSET, 3, 1);
+      case NEWFSTATAT -> rewriteFileTimes(thread, call.getArgument(2) + STAT_TIMES_OFFSET, 3, 1);
       // A statx_timestamp has the layout of a timespec, since its padding is zero.
-      case STATX -> rewriteTimes(thread, call.getArgument(4) + STATX_TIMES_OFFSET, 4, toVirtual);
-      case CLOCK_GETTIME -> rewriteTimes(thread, call.getArgument(1), 1, subtractOffset);
+      case STATX -> rewriteFileTimes(thread, call.getArgument(4) + STATX_TIMES_OFFSET, 4, 3);
+      case CLOCK_GETTIME -> {
+        long[] words =
+            TaskAccess.getMemory().readLongs(thread.getThreadId(), call.getArgument(1), 2);
+        convertTimes(words, NANOSECONDS, nanos -> nanos - offsetNanos);
+        thread.writeWords(call.getArgument(1), words);
+      }
       case GETTIMEOFDAY -> {
         long nanos = readVirtualNanos(KernelClock.REALTIME);
         writeUnlessNull(
@@ -210,7 +213,9 @@ final class CallTranslator {
   }
 
   /** Ends the call without executing it, and returns the registers of the stopped thread. */
-  private static Registers abortCall(SeccompCall call, SeizedThread thread) throws IOException {
+  private Registers abortCall(SeccompCall call, SeizedThread thread) throws IOException {
+    // If the process had no slots, the aborted call would be trapped again and again.
+    var _ = Vdso.locateVdso(image, thread.getThreadId()).getSlotAddress(0);
     call.failCall(CallResults.ERESTARTNOINTR);
     thread.waitForStop();
     Registers registers = thread.readRegisters();
@@ -250,26 +255,29 @@ final class CallTranslator {
     }
   }
 
-  private static void rewriteTimes(
-      SeizedThread thread, long address, int count, LongUnaryOperator conversion)
+  /** Converts {@code count} timespecs, of which the third is the ctime. */
+  private void rewriteFileTimes(SeizedThread thread, long address, int count, int mtimeIndex)
       throws ErrnoException {
-    long[] words = TaskAccess.getMemory().readLongs(thread.getThreadId(), address, 2 * count);
-    if (convertTimes(words, NANOSECONDS, conversion)) {
+    FileTimes times = clock.getFileTimes();
+    long[] realWords = TaskAccess.getMemory().readLongs(thread.getThreadId(), address, 2 * count);
+    long changeNanos = Timespec.getNanos(realWords, 4, NANOSECONDS);
+    long[] mtime = Arrays.copyOfRange(realWords, 2 * mtimeIndex, 2 * mtimeIndex + 2);
+    convertTimes(mtime, NANOSECONDS, nanos -> times.convertModificationTime(nanos, changeNanos));
+    long[] words = realWords.clone();
+    convertTimes(words, NANOSECONDS, times::convertToVirtual);
+    System.arraycopy(mtime, 0, words, 2 * mtimeIndex, mtime.length);
+    if (!Arrays.equals(words, realWords)) {
       thread.writeWords(address, words);
     }
   }
 
-  /** Skips {@code UTIME_NOW} and {@code UTIME_OMIT}. Returns whether a time has changed. */
-  private static boolean convertTimes(long[] words, long unit, LongUnaryOperator conversion) {
-    boolean changed = false;
+  /** Skips {@code UTIME_NOW} and {@code UTIME_OMIT}. */
+  private static void convertTimes(long[] words, long unit, LongUnaryOperator conversion) {
     for (int index = 0; index < words.length; index += 2) {
       if (Timespec.isValid(words, index, unit) && !Timespec.isSaturated(words, index)) {
         long nanos = Timespec.getNanos(words, index, unit);
-        long convertedNanos = conversion.applyAsLong(nanos);
-        Timespec.setNanos(words, index, unit, convertedNanos);
-        changed |= convertedNanos != nanos;
+        Timespec.setNanos(words, index, unit, conversion.applyAsLong(nanos));
       }
     }
-    return changed;
   }
 }

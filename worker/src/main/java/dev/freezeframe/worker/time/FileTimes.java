@@ -53,6 +53,13 @@ final class FileTimes {
         .orElse(realNanos);
   }
 
+  /** A time that lay in the future when it was set keeps its lead, whatever stops follow. */
+  synchronized long convertModificationTime(long realNanos, long changeNanos) {
+    return realNanos <= changeNanos || realNanos >= limitNanos
+        ? convertToVirtual(realNanos)
+        : convertToVirtual(changeNanos) + (realNanos - changeNanos);
+  }
+
   synchronized long convertToReal(long virtualNanos) {
     return virtualNanos
         + findInterval(intervalsByVirtualStart, virtualNanos).map(Interval::offsetNanos).orElse(0L);

@@ -23,6 +23,7 @@ import java.util.OptionalLong;
  */
 final class InterruptedWaits {
   private static final int RESTART_SYSCALL = 219;
+  private static final int NANOSLEEP = 35;
   private static final short SYSCALL_INSTRUCTION = 0x050f;
 
   /** A restart that would end no later than this after the deadline is left alone. */
@@ -38,6 +39,10 @@ final class InterruptedWaits {
 
   /** The call restarts with the timeout at {@code address}, which the kernel has overwritten. */
   private record StoreRemainder(long deadlineNanos, long address, long unit) implements Plan {}
+
+  /** A sleep that reports its remainder to a handler, so that it must not begin anew. */
+  private record ContinueSleep(EndAtDeadline fallback, int requestIndex, long remainderAddress)
+      implements Plan {}
 
   private record TaggedWait(long taggedNumber, EndAtDeadline plan) {}
 
@@ -92,13 +97,49 @@ final class InterruptedWaits {
       return;
     }
     if (registers.getCallNumber() == RESTART_SYSCALL) {
-      registers = restoreCallNumber(registers, sample);
+      registers = restoreCallNumber(registers, sample).withResult(ERESTART_RESTARTBLOCK);
       thread.writeRegisters(registers.withResult(ERESTARTNOHAND));
     }
     Optional<BlockingCall> call = BlockingCall.findCall(registers.getCallNumber());
     if (call.isPresent()) {
       plans.put(threadId, planRestart(pid, thread, call.get(), registers, sample));
     }
+  }
+
+  /** Returns whether {@link #continueSleep} applies to an examined thread. */
+  boolean hasSleepToContinue(int threadId) {
+    return plans.get(threadId) instanceof ContinueSleep;
+  }
+
+  /**
+   * Makes the thread continue in {@code restart_syscall}. Must follow the start of the clock.
+   *
+   * @param movesDeadline whether the stop is hidden, so that the sleep has to be entered again
+   */
+  void continueSleep(SeizedThread thread, boolean movesDeadline) throws IOException {
+    Registers registers = thread.readRegisters();
+    if (!(plans.get(thread.getThreadId()) instanceof ContinueSleep plan)
+        || registers.getResult() != ERESTARTNOHAND) {
+      return;
+    }
+    plans.put(thread.getThreadId(), new Unchanged());
+    if (!movesDeadline) {
+      thread.writeRegisters(continueAbsoluteWait(registers));
+      return;
+    }
+    long nanos = plan.fallback().deadlineNanos() - clock.readNanos();
+    thread.writeWords(plan.remainderAddress(), Timespec.createWords(nanos, Timespec.NANOSECONDS));
+    long result =
+        thread.executeCall(
+            registers
+                .withNewCall(registers.getCallNumber())
+                .withArgument(plan.requestIndex(), plan.remainderAddress()),
+            /* interrupts= */ true);
+    thread.writeRegisters(
+        result == ERESTART_RESTARTBLOCK
+            ? continueAbsoluteWait(registers)
+            : registers.withResult(result));
+    thread.trapAgain();
   }
 
   /** Must follow {@link #examineThread} and the start of the clock, and precede the detachment. */
@@ -125,6 +166,10 @@ final class InterruptedWaits {
           taggedWaits.put(threadId, new TaggedWait(taggedNumber, plan));
           deadlines.addDeadline(pid, threadId, registers, remainingNanos, latenessNanos);
         }
+      }
+      case ContinueSleep plan -> {
+        plans.put(threadId, plan.fallback());
+        releaseThread(pid, thread);
       }
       case Unchanged _ -> {}
       case null -> {}
@@ -171,6 +216,13 @@ final class InterruptedWaits {
     long deadlineNanos = clock.readNanos() + timeoutNanos.getAsLong();
     if (remainderAddress != 0 && registers.getResult() == ERESTART_RESTARTBLOCK) {
       deadlineNanos = clock.readNanos() + RelativeWait.readNanos(threadId, remainderAddress, unit);
+      int requestIndex = wait.get().index();
+      if (remainderAddress != registers.getArgument(requestIndex)) {
+        return new ContinueSleep(
+            new EndAtDeadline(deadlineNanos, timeoutNanos.getAsLong(), 0),
+            requestIndex,
+            remainderAddress);
+      }
     } else if (sample.isPresent()) {
       OptionalLong startNanos = sample.get().findStartNanos(threadId, registers);
       if (startNanos.isPresent()) {
@@ -200,7 +252,9 @@ final class InterruptedWaits {
     long tag = taggedNumber >>> Integer.SIZE;
     boolean isAbsoluteWait =
         (int) taggedNumber == RESTART_SYSCALL
-            && (tag == TimeCall.FUTEX.getNumber() || tag == TimeCall.CLOCK_NANOSLEEP.getNumber());
+            && (tag == NANOSLEEP
+                || tag == TimeCall.FUTEX.getNumber()
+                || tag == TimeCall.CLOCK_NANOSLEEP.getNumber());
     long address = registers.getInstructionPointer();
     if ((!isAbsoluteWait && tagged.filter(wait -> wait.taggedNumber() == taggedNumber).isEmpty())
         || TaskAccess.getMemory().readBytes(threadId, address, Short.BYTES).getShort()

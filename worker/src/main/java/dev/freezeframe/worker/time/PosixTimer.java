@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** A timer of {@code timer_create}, as {@code /proc/PID/timers} shows it. */
-record PosixTimer(int id, int signal, int clockId) {
+record PosixTimer(int id, int clockId) {
   private static final Pattern ENTRY =
-      Pattern.compile("ID: (\\d+)\nsignal: (-?\\d+)/.*\nnotify: .*\nClockID: (-?\\d+)\n");
+      Pattern.compile("ID: (\\d+)\nsignal: .*\nnotify: .*\nClockID: (-?\\d+)\n");
 
   /** Omits the timers of CPU time, which stop by themselves. */
   static List<PosixTimer> listTimers(int threadId) throws IOException {
@@ -16,10 +16,7 @@ record PosixTimer(int id, int signal, int clockId) {
         .results()
         .map(
             entry ->
-                new PosixTimer(
-                    Integer.parseInt(entry.group(1)),
-                    Integer.parseInt(entry.group(2)),
-                    Integer.parseInt(entry.group(3))))
+                new PosixTimer(Integer.parseInt(entry.group(1)), Integer.parseInt(entry.group(2))))
         .filter(timer -> VirtualClock.isVirtual(timer.clockId()))
         .toList();
   }

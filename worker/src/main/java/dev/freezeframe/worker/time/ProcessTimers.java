@@ -3,14 +3,17 @@ package dev.freezeframe.worker.time;
 import static dev.freezeframe.worker.time.CallInjector.BUFFER;
 import static dev.freezeframe.worker.time.Timespec.MICROSECONDS;
 import static dev.freezeframe.worker.time.Timespec.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import dev.freezeframe.worker.linux.KernelClock;
-import dev.freezeframe.worker.linux.ProcessTable;
-import dev.freezeframe.worker.linux.ThreadStatus;
+import dev.freezeframe.worker.linux.SeizedThread;
+import dev.freezeframe.worker.linux.SeizedThread.PendingSignal;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The alarm and the POSIX timers of one process, which only its own threads can set. */
 final class ProcessTimers {
@@ -19,9 +22,10 @@ final class ProcessTimers {
   private static final int TIMER_GETTIME = 224;
   private static final int ITIMER_REAL = 0;
   private static final int SIGALRM = 14;
+  private static final int SI_TIMER = -2;
 
   /** Stands for {@code ITIMER_REAL}, which {@code alarm} sets too. */
-  private static final PosixTimer ALARM = new PosixTimer(-1, SIGALRM, KernelClock.MONOTONIC);
+  private static final PosixTimer ALARM = new PosixTimer(-1, KernelClock.MONOTONIC);
 
   /** The timers that the last suspension has disarmed. */
   private Map<PosixTimer, TimerSetting> settings = Map.of();
@@ -31,7 +35,9 @@ final class ProcessTimers {
    *
    * @param offsetNanos the clock offset with which they were armed
    */
-  boolean suspendTimers(CallInjector injector, int threadId, long offsetNanos) throws IOException {
+  boolean suspendTimers(CallInjector injector, List<Integer> heldThreadIds, long offsetNanos)
+      throws IOException {
+    int threadId = heldThreadIds.getFirst();
     Map<PosixTimer, TimerSetting> previousSettings = settings;
     settings = new HashMap<>();
     List<PosixTimer> timers = PosixTimer.listTimers(threadId);
@@ -44,12 +50,12 @@ final class ProcessTimers {
             timer, TimerSetting.decodeSetting(words, NANOSECONDS, startNanos, offsetNanos));
       }
     }
-    long pendingSignals = timers.isEmpty() ? 0 : readPendingSignals(threadId);
+    Set<Integer> pendingTimerIds = timers.isEmpty() ? Set.of() : listPendingTimerIds(heldThreadIds);
     for (PosixTimer timer : settings.keySet()) {
       injector.injectWithBuffer(TIMER_SETTIME, new long[4], timer.id(), 0, BUFFER, 0);
     }
     settings.replaceAll(
-        (timer, setting) -> setting.rewindPeriods(isPending(timer, pendingSignals) ? 1 : 0));
+        (timer, setting) -> setting.rewindPeriods(pendingTimerIds.contains(timer.id()) ? 1 : 0));
     suspendAlarm(injector, offsetNanos);
     settings.replaceAll(
         (timer, setting) ->
@@ -57,7 +63,7 @@ final class ProcessTimers {
                 ? setting.alignWith(previousSettings.get(timer))
                 : setting);
     return TaskAccess.readStatus(threadId).hasSignal("ShdPnd", SIGALRM)
-        || timers.stream().anyMatch(timer -> isPending(timer, pendingSignals));
+        || timers.stream().anyMatch(timer -> pendingTimerIds.contains(timer.id()));
   }
 
   boolean hasSuspendedTimer() {
@@ -94,16 +100,19 @@ final class ProcessTimers {
     }
   }
 
-  private static boolean isPending(PosixTimer timer, long pendingSignals) {
-    return timer.signal() > 0 && (pendingSignals >>> (timer.signal() - 1) & 1) == 1;
-  }
-
-  private static long readPendingSignals(int anyThreadId) throws IOException {
-    long signals = 0;
-    for (int threadId : ProcessTable.listThreadIds(anyThreadId)) {
-      ThreadStatus status = TaskAccess.readStatus(threadId);
-      signals |= status.getSignalMask("SigPnd") | status.getSignalMask("ShdPnd");
+  /** Timers can share a signal, as all those of {@code SIGEV_THREAD} do. */
+  private static Set<Integer> listPendingTimerIds(List<Integer> threadIds) throws IOException {
+    List<PendingSignal> signals =
+        new ArrayList<>(
+            SeizedThread.borrowThread(threadIds.getFirst(), false)
+                .listPendingSignals(/* isShared= */ true));
+    for (int threadId : threadIds) {
+      signals.addAll(
+          SeizedThread.borrowThread(threadId, false).listPendingSignals(/* isShared= */ false));
     }
-    return signals;
+    return signals.stream()
+        .filter(signal -> signal.code() == SI_TIMER)
+        .map(PendingSignal::timerId)
+        .collect(toSet());
   }
 }

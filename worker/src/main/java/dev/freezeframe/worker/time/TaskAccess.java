@@ -11,6 +11,7 @@ import java.nio.file.Path;
 /** Reads the memory and the procfs files of a task's threads, with the calling thread's buffers. */
 final class TaskAccess {
   private static final ThreadLocal<ProcessTable> TABLE = ThreadLocal.withInitial(ProcessTable::new);
+  private static final Path TIME_NAMESPACE = Path.of("/proc/self/ns/time");
 
   private TaskAccess() {}
 
@@ -43,6 +44,11 @@ final class TaskAccess {
     }
     int start = text.indexOf(':', labelIndex) + 1;
     return text.substring(start, text.indexOf('\n', start)).strip();
+  }
+
+  static boolean hasOwnTimeNamespace(int threadId) throws IOException {
+    return Files.exists(TIME_NAMESPACE)
+        && !Files.isSameFile(TIME_NAMESPACE, Path.of("/proc/" + threadId + "/ns/time"));
   }
 
   static boolean isWorkerThread(int threadId) {

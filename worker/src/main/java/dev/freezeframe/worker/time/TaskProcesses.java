@@ -49,6 +49,9 @@ final class TaskProcesses {
       throw new IOException("its main thread has exited");
     }
     int threadId = selectThreadId(process);
+    if (TaskAccess.hasOwnTimeNamespace(threadId)) {
+      throw new IOException("it has a time namespace of its own");
+    }
     return new Target(
         process,
         SeizedThread.borrowThread(
@@ -74,7 +77,7 @@ final class TaskProcesses {
       boolean hasExpiredTimer =
           timersByPid
               .computeIfAbsent(pid, _ -> new ProcessTimers())
-              .suspendTimers(injector, target.thread().getThreadId(), offsetNanos);
+              .suspendTimers(injector, target.process().heldThreadIds(), offsetNanos);
       if (target.needsFilter()) {
         List<long[]> signalActions = injector.readSignalActions();
         filter.addListener(injector.installFilter(pid, support.filterCode()), signalActions);

@@ -1,6 +1,5 @@
 package dev.freezeframe.worker.time;
 
-import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ForeignFile;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +15,9 @@ final class TimerFiles implements AutoCloseable {
   private record SuspendedTimer(ForeignFile file, int clockId, TimerSetting setting) {}
 
   private final List<SuspendedTimer> timers = new ArrayList<>();
+
+  /** They have an interval, and look like a periodic timer whose interrupt is overdue. */
+  private final List<ForeignFile> disarmedFiles = new ArrayList<>();
 
   /**
    * Takes over {@code file} and disarms it. Returns whether it may have expired since the stop.
@@ -34,6 +36,11 @@ final class TimerFiles implements AutoCloseable {
         long tickCount = readTickCount(information);
         if (!TimerSetting.isArmed(firstWords) && setting.intervalNanos() == 0) {
           return tickCount > 0;
+        }
+        if (count == MAX_READING_COUNT && tickCount == 0 && !TimerSetting.isArmed(words)) {
+          disarmedFiles.add(file);
+          keepsFile = true;
+          return false;
         }
         // A periodic timer shows no remainder between its expiry and the kernel's interrupt.
         boolean isConsistent =
@@ -58,10 +65,15 @@ final class TimerFiles implements AutoCloseable {
     }
   }
 
-  void resumeTimers(long offsetNanos) throws ErrnoException {
+  void resumeTimers(long offsetNanos) throws IOException {
     try (var _ = this) {
       for (SuspendedTimer timer : timers) {
         timer.file().setTimer(timer.setting().encodeAbsolute(timer.clockId(), offsetNanos));
+      }
+      for (ForeignFile file : disarmedFiles) {
+        if (TimerSetting.isArmed(file.readTimer())) {
+          throw new IOException("it has run during the stop");
+        }
       }
     }
   }
@@ -70,6 +82,8 @@ final class TimerFiles implements AutoCloseable {
   public void close() {
     timers.forEach(timer -> timer.file().close());
     timers.clear();
+    disarmedFiles.forEach(ForeignFile::close);
+    disarmedFiles.clear();
   }
 
   private static long readTickCount(String information) throws IOException {

@@ -158,7 +158,12 @@ final class TrappedCalls {
       // Without a usable clock source the vDSO makes this call, and the stub corrects its result.
       case CLOCK_GETTIME ->
           !Vdso.locateVdso(image, call.getThreadId()).containsAddress(call.getInstructionPointer());
-      case CLOCK_NANOSLEEP -> VirtualClock.isVirtual((int) call.getArgument(0));
+      case CLOCK_NANOSLEEP -> {
+        if (TaskAccess.hasOwnTimeNamespace(call.getThreadId())) {
+          throw new IOException("it has a time namespace of its own");
+        }
+        yield VirtualClock.isVirtual((int) call.getArgument(0));
+      }
       case PTRACE -> false;
       default -> true;
     };

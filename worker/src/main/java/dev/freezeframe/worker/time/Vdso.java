@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.time;
 
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.SeizedThread;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,7 +37,12 @@ final class Vdso {
   static Vdso locateVdso(VdsoImage image, int threadId) throws IOException {
     long address = readAddress(threadId);
     int entry = image.getClockEntryPosition();
-    long word = TaskAccess.getMemory().readLongs(threadId, address + entry, 1)[0];
+    long word;
+    try {
+      word = TaskAccess.getMemory().readLongs(threadId, address + entry, 1)[0];
+    } catch (ErrnoException e) {
+      throw new IOException("it has unmapped its vDSO", e);
+    }
     if (word == image.getWord(entry)) {
       return new Vdso(image, address, OptionalLong.empty());
     }

@@ -278,6 +278,7 @@ public final class VirtualTime {
     } else {
       clock.startAfterVisibleStop();
     }
+    processes.forEach(process -> continueSleeps(stop, process));
     stoppedNanos += stop.getLengthNanos();
     exposedNanos += stop.findExposure().isPresent() ? stop.getLengthNanos() : 0;
     currentStop = Optional.empty();
@@ -375,6 +376,26 @@ public final class VirtualTime {
       }
     }
     return Optional.empty();
+  }
+
+  private void continueSleeps(ClockStop stop, StoppedProcess process) {
+    boolean isHidden = stop.suspension.isPresent();
+    for (int threadId : process.heldThreadIds()) {
+      if (!waits.hasSleepToContinue(threadId)
+          || (isHidden && !stop.hasSuspendedProcess(process.pid()))) {
+        continue;
+      }
+      try {
+        if (isHidden) {
+          getTracer().raisePriority(process.pid(), threadId);
+        }
+        boolean leadsOtherThreads =
+            threadId == process.pid() && TaskAccess.readStatus(threadId).getNumber("Threads") > 1;
+        waits.continueSleep(SeizedThread.borrowThread(threadId, leadsOtherThreads), isHidden);
+      } catch (IOException e) {
+        leaks.reportFailure(threadId, e);
+      }
+    }
   }
 
   private void recordLateProcesses(ClockStop stop, List<StoppedProcess> processes) {

@@ -5,8 +5,10 @@
 #include <linux/io_uring.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
+#include <sched.h>
 #include <semaphore.h>
 #include <sys/prctl.h>
+#include <sys/rseq.h>
 #include <sys/stat.h>
 #include <sys/sysinfo.h>
 #include <sys/times.h>
@@ -158,6 +160,56 @@ static void install_filter(int flags) {
          "seccomp: %m");
 }
 
+static long rseq_counter;
+
+/* The loop keeps the thread in the critical section for nearly all of its time. */
+static int try_increment(void) {
+  struct rseq *area = (void *)((char *)__builtin_thread_pointer() + __rseq_offset);
+  __asm__ goto(
+      ".pushsection __rseq_cs, \"aw\"; .balign 32; 3: .long 0, 0; .quad 1f, 2f - 1f, 4f\n"
+      ".popsection; lea 3b(%%rip), %%rax; mov %%rax, %0\n"
+      "1: mov %1, %%rax; mov $2000, %%ecx; 5: dec %%ecx; jnz 5b; inc %%rax; mov %%rax, %1; 2:\n"
+      ".pushsection __rseq_failure, \"ax\"; .long 0x53053053; 4: jmp %l[aborted]; .popsection"
+      :
+      : "m"(area->rseq_cs), "m"(rseq_counter)
+      : "rax", "rcx", "memory", "cc"
+      : aborted);
+  return 1;
+aborted:
+  return 0;
+}
+
+static void *count_commits(void *count) {
+  while (!finished) *(long *)count += try_increment();
+  return NULL;
+}
+
+static void check_restartable_sequences(void) {
+  cpu_set_t cpus = {0};
+  CPU_SET(sched_getcpu(), &cpus);
+  sched_setaffinity(0, sizeof cpus, &cpus);
+  pthread_t threads[2];
+  long counts[2] = {0};
+  for (int index = 0; index < 2; index++)
+    pthread_create(&threads[index], NULL, count_commits, &counts[index]);
+  wait_for_thaw();
+  finished = 1;
+  for (int index = 0; index < 2; index++) pthread_join(threads[index], NULL);
+  EXPECT(counts[0] + counts[1] == rseq_counter, "%ld commits gave a count of %ld",
+         counts[0] + counts[1], rseq_counter);
+}
+
+static void add_value(union sigval value) { signal_count += value.sival_int; }
+
+/* All timers of SIGEV_THREAD have the same signal. */
+static void start_thread_timer(int value, struct timespec period) {
+  timer_t timer;
+  struct sigevent event = {.sigev_notify = SIGEV_THREAD, .sigev_value.sival_int = value};
+  event.sigev_notify_function = add_value;
+  timer_create(CLOCK_MONOTONIC, &event, &timer);
+  timer_settime(timer, 0, &(struct itimerspec){period, period}, NULL);
+}
+
 int main(int argument_count, char **arguments) {
   const char *name = arguments[1], *argument = arguments[argument_count - 1];
   pthread_t thread;
@@ -215,6 +267,26 @@ int main(int argument_count, char **arguments) {
     wait_for_thaw();
     finished = 1;
     pthread_join(thread, NULL);
+  } else if (IS("rseq")) {
+    check_restartable_sequences();
+  } else if (IS("shared_timer_signal")) {
+    start_thread_timer(0, (struct timespec){0, 50000000});
+    start_thread_timer(1, (struct timespec){600, 0});
+    wait_for_thaw();
+    EXPECT(signal_count == 0, "the timer of 600 s expired %d times", signal_count);
+  } else if (IS("disarmed_timerfd")) {
+    int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
+    timerfd_settime(timer, 0, &(struct itimerspec){.it_interval = {1, 0}}, NULL);
+    wait_for_thaw();
+    EXPECT(read(timer, &(uint64_t){0}, sizeof(uint64_t)) < 0, "the timer has expired");
+  } else if (IS("sleep_remainder")) {
+    struct timespec remainder;
+    install_handler(SIGALRM);
+    alarm(3);
+    request_stop();
+    EXPECT(nanosleep(&(struct timespec){60, 0}, &remainder) < 0, "the sleep was not interrupted");
+    EXPECT(remainder.tv_sec == 56 || remainder.tv_sec == 57, "remainder=%ld s", remainder.tv_sec);
+    wait_for_thaw();
   } else if (IS("set_clock")) {
     check_refusal_to_set_clock();
   } else if (IS("io_uring")) {
