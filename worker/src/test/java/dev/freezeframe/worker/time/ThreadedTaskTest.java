@@ -1,0 +1,92 @@
+package dev.freezeframe.worker.time;
+
+import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.freezeframe.worker.sandbox.LauncherFixture;
+import dev.freezeframe.worker.sandbox.LauncherKind;
+import dev.freezeframe.worker.sandbox.TestTask;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stop neither disturbs a task for its blocked threads nor fails their calls. */
+@EnabledOnOs(architectures = "amd64")
+class ThreadedTaskTest {
+  private static final String PRELUDE =
+      """
+      import ctypes, os, select, socket, threading, time
+      def wait_for_thaw():
+          open("started", "w").close()
+          while not os.path.exists("end"): time.sleep(0.01)
+      """;
+
+  @AutoClose private LauncherFixture fixture;
+
+  @BeforeEach
+  void createLauncher(@TempDir Path directory) throws IOException {
+    fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "descriptor, other = os.eventfd(0), os.eventfd(0)",
+        "descriptor, other = os.openpty()[0], os.openpty()[0]",
+        "pair = socket.socketpair(); descriptor = pair[0].fileno(); other = os.dup(descriptor)"
+      })
+  void readerOfAnUnchangedDescriptorIsNotDisturbed(String setup) throws Exception {
+    TestTask task =
+        runWithStop(
+            """
+            %s
+            reader = threading.Thread(target=os.read, args=(descriptor, 8), daemon=True)
+            reader.start()
+            while not open(f"/proc/self/task/{reader.native_id}/syscall").read().startswith("0 "):
+                time.sleep(0.01)
+            wait_for_thaw()
+            """
+                .formatted(setup));
+
+    task.waitForOutput();
+    assertThat(task.sandbox().findDisturbance()).isEmpty();
+  }
+
+  /** The kernel queues an ignored signal for a traced thread, and wakes another one for it. */
+  @Test
+  void ignoredSigchldFailsNoWaitAfterAThaw() throws Exception {
+    TestTask task =
+        runWithStop(
+            """
+            failures, epoll = [], select.epoll()
+            def wait_for_events():
+                events = ctypes.create_string_buffer(16)
+                while True: failures.append(ctypes.CDLL(None).epoll_wait(epoll.fileno(), events, 1, -1))
+            wait_for_thaw()
+            threading.Thread(target=wait_for_events, daemon=True).start()
+            for _ in range(100):
+                pid = os.posix_spawn("/bin/true", ["true"], {})
+                while os.waitpid(pid, os.WNOHANG)[0] == 0: os.stat("end")
+            print(len(failures))
+            """);
+
+    assertThat(task.waitForOutput()).isEqualTo("0\n");
+  }
+
+  private TestTask runWithStop(String script) throws Exception {
+    TestTask task = fixture.launchTask("python3 -c '" + PRELUDE + script + "'");
+    waitUntil(() -> Files.exists(task.directory().resolve("started")) || task.exit().isDone());
+    task.stopSandbox();
+    Thread.sleep(VirtualTime.ACTIVATION_THRESHOLD.multipliedBy(2));
+    task.thawSandbox();
+    Files.createFile(task.directory().resolve("end"));
+    return task;
+  }
+}
