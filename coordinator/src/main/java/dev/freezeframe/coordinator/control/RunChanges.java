@@ -135,6 +135,7 @@ final class RunChanges {
             .setRunHasChannels(run.getGraph().hasChannels())
             .setTaskName(plan.getName())
             .setFollowsDisturbed(disturbedCount > 0)
+            .setWasEverDisturbed(run.getTask(attempt.getTask()).getExtraRetries() > 0)
             .setQueueable(
                 run.getGraph().hasQueueableTasks()
                     && !run.getGraph().hasHighFanIn(attempt.getTask()));

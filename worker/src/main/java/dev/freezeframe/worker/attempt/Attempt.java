@@ -421,9 +421,12 @@ public final class Attempt {
    */
   private void startCommandIfDue() {
     if (stage == Stage.LAUNCHING && sandboxCreated && evaluateBreakpoints(Location.Kind.BEFORE)) {
-      ports
-          .execution()
-          .setRunPausedTime(Duration.ofMillis(context.getDirective().getPausedTimeMs()));
+      // An offset needs virtual time, which could disturb each rerun in the same way.
+      if (!assignment.getWasEverDisturbed()) {
+        ports
+            .execution()
+            .setRunPausedTime(Duration.ofMillis(context.getDirective().getPausedTimeMs()));
+      }
       enterStage(Stage.EXECUTING, "nothing holds the attempt");
       ports.endpoint().markLaunched();
     }

@@ -483,6 +483,7 @@ final class LinuxSandbox implements Sandbox {
   void recordStall(Duration length) {
     if (isExecuting()) {
       delays.recordStall(length);
+      time.recordStall(length);
       if (outputFiles.log().wasFullSince(System.nanoTime() - length.toNanos())) {
         delays.recordBlockage("it may have waited to write its log", System.nanoTime());
       }
@@ -503,6 +504,8 @@ final class LinuxSandbox implements Sandbox {
         .ifPresent(
             nanos ->
                 delays.recordBlockage("a signal ended a system call that waited for it", nanos));
+    time.findStalledCallNanos()
+        .ifPresent(nanos -> delays.recordBlockage("one of its system calls waited for it", nanos));
   }
 
   /** Thread-safe. */

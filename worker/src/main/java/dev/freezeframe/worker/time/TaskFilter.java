@@ -7,6 +7,7 @@ import dev.freezeframe.worker.linux.SeccompCall;
 import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,12 +17,18 @@ import java.util.OptionalLong;
  * filters, or else through the one with which the task has started. Thread-safe.
  */
 final class TaskFilter {
+  /** A call that has waited through a stall is received within this time after it. */
+  private static final Duration STALL_RECOVERY_TIME = Duration.ofMillis(500);
+
   private final ListenerPool pool;
   private final TrappedCalls calls;
   private final AttachmentCounter attachments;
   private final Leaks leaks;
   private volatile boolean active;
   private volatile OptionalLong lastCancellationNanos = OptionalLong.empty();
+  private volatile OptionalLong lastCallNanos = OptionalLong.empty();
+  private volatile OptionalLong lastStallEndNanos = OptionalLong.empty();
+  private volatile OptionalLong stalledCallNanos = OptionalLong.empty();
 
   private class Interceptor implements SeccompListener.Interceptor {
     @Override
@@ -49,6 +56,28 @@ final class TaskFilter {
     active = true;
   }
 
+  /** Records that the worker has not run for {@code length}, until now. */
+  void recordStall(Duration length) {
+    long nowNanos = System.nanoTime();
+    lastStallEndNanos = OptionalLong.of(nowNanos);
+    if (lastCallNanos.stream().anyMatch(nanos -> nowNanos - nanos < length.toNanos())) {
+      stalledCallNanos = OptionalLong.of(nowNanos);
+    }
+  }
+
+  OptionalLong findStalledCallNanos() {
+    return stalledCallNanos;
+  }
+
+  private void recordCall() {
+    long nowNanos = System.nanoTime();
+    lastCallNanos = OptionalLong.of(nowNanos);
+    OptionalLong endNanos = lastStallEndNanos;
+    if (endNanos.isPresent() && nowNanos - endNanos.getAsLong() < STALL_RECOVERY_TIME.toNanos()) {
+      stalledCallNanos = OptionalLong.of(nowNanos);
+    }
+  }
+
   OptionalLong findLastCancellationNanos() {
     return lastCancellationNanos;
   }
@@ -69,6 +98,7 @@ final class TaskFilter {
     if (!listener.tryReceiveCall()) {
       return Optional.empty();
     }
+    recordCall();
     boolean hadFailedCall = interruptions.mayHaveFailedCall();
     interruptions.inspectCall();
     if (!hadFailedCall && interruptions.mayHaveFailedCall()) {
@@ -93,6 +123,7 @@ final class TaskFilter {
 
       @Override
       public boolean tryTakeCall(SeccompListener listener) {
+        recordCall();
         if (!active) {
           return false;
         }

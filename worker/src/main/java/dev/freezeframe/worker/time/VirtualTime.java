@@ -118,6 +118,16 @@ public final class VirtualTime {
         .orElse(OptionalLong.empty());
   }
 
+  /** Records that the worker has not run for {@code length}, until now. Thread-safe. */
+  public void recordStall(Duration length) {
+    parts.ifPresent(found -> found.filter().recordStall(length));
+  }
+
+  /** Returns when a call was last found that may have waited through a stall. Thread-safe. */
+  public OptionalLong findStalledCallNanos() {
+    return parts.map(found -> found.filter().findStalledCallNanos()).orElse(OptionalLong.empty());
+  }
+
   public void beginStop() {
     currentStop = Optional.of(new ClockStop());
     waits.beginStop();

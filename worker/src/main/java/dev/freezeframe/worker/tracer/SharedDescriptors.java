@@ -83,11 +83,14 @@ final class SharedDescriptors {
     for (int number : ProcessTable.listDescriptorNumbers(pid)) {
       try {
         Path link = Path.of("/proc/" + pid + "/fd/" + number);
+        String target = Files.readSymbolicLink(link).toString();
+        if (target.startsWith("anon_inode:") || target.endsWith("/ptmx")) {
+          // Different files have these names.
+          continue;
+        }
         // The mode of the link is the access mode, which tells the two ends of a pipe apart.
         String file =
-            Files.readSymbolicLink(link)
-                + " "
-                + Files.getAttribute(link, "unix:mode", LinkOption.NOFOLLOW_LINKS);
+            target + " " + Files.getAttribute(link, "unix:mode", LinkOption.NOFOLLOW_LINKS);
         numbersByFile.computeIfAbsent(file, _ -> new ArrayList<>()).add(number);
       } catch (IOException _) {
         // The process has exited.

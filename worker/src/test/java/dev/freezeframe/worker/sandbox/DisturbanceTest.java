@@ -10,6 +10,7 @@ import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.linux.ThreadStatus;
+import dev.freezeframe.worker.time.VirtualTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +84,30 @@ class DisturbanceTest {
     assertThat(cases)
         .noneMatch(current -> Files.exists(current.task().directory().resolve("ended")));
     assertConclusions();
+  }
+
+  @Test
+  void stallDisturbsOnlyACommandWhoseCallsWaitForTheWorker() throws Exception {
+    String command = ": >started; while :; do [ -e gate ] && : >polled; sleep 0.01; done";
+    TestTask poller = fixture.launchTask(command);
+    TestTask unfiltered = fixture.launchTask(command);
+    for (TestTask task : List.of(poller, unfiltered)) {
+      waitUntil(() -> Files.exists(task.directory().resolve("started")));
+    }
+    poller.stopSandbox();
+    Thread.sleep(VirtualTime.ACTIVATION_THRESHOLD.multipliedBy(2));
+    poller.thawSandbox();
+    Files.createFile(poller.directory().resolve("gate"));
+    waitUntil(() -> Files.exists(poller.directory().resolve("polled")));
+
+    for (TestTask task : List.of(poller, unfiltered)) {
+      ((LinuxSandbox) task.sandbox()).recordStall(LONG_STOP.multipliedBy(10));
+    }
+
+    assertThat(poller.sandbox().findDisturbance().filter(Disturbance::affectsSuccess))
+        .hasValueSatisfying(found -> assertThat(found.message()).endsWith("calls waited for it"));
+    assertThat(unfiltered.sandbox().findDisturbance().filter(Disturbance::affectsSuccess))
+        .isEmpty();
   }
 
   @Test
