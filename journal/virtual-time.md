@@ -29,7 +29,7 @@ time namespace 11 and CRIU 12. A prototype in C that patched the vDSO and inject
 - A thread in a frozen cgroup executes no injected call, so the cgroup is thawed while ptrace holds its threads.
 - A thread that calls `execve` takes the ID of the main thread. A record of that ID's pending interrupt then made a trapped call return the
   kernel's restart code 513 to the program. A translation also seized the successor of a caller that had just been killed, in 3 of about 300
-  stops of `StormTest`. It now checks that the call is still pending, and 3,200 stops showed no further case.
+  stops of `StormTest`. It now checks that the call is still pending, and lets the successor's own call abort, since each would otherwise wait for the other.
 - A model tester found what the corpus had missed. An injected call made the kernel forget an rseq critical section, which lost updates. Timers
   that share a signal were taken for expired together. A disarmed timerfd with an interval was armed. A restarted sleep reported the remainder of its whole
   request. An mtime in the future moved with the stop. Each now has a case.

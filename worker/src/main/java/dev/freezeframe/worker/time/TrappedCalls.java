@@ -36,6 +36,9 @@ final class TrappedCalls {
   /** The threads that the task's tracer has interrupted, and has yet to release. */
   private final Set<Integer> interruptedThreadIds = ConcurrentHashMap.newKeySet();
 
+  /** The threads that have been interrupted for a call of the main thread that they replace. */
+  private final Set<Integer> successorThreadIds = ConcurrentHashMap.newKeySet();
+
   private volatile boolean stopping;
 
   TrappedCalls(VdsoImage image, VirtualClock clock, Leaks leaks) {
@@ -130,6 +133,8 @@ final class TrappedCalls {
         // An exec in another thread kills a main thread, and takes over its ID.
         if (call.isPending()) {
           translator.translateCall(kind, call, thread.get());
+        } else {
+          waitForSuccessor(thread.get());
         }
       } catch (IOException e) {
         if (call.isPending() || thread.get().isHeld()) {
@@ -142,6 +147,17 @@ final class TrappedCalls {
       }
     }
     return true;
+  }
+
+  /** The successor can be waiting in a call of its own, which has to be aborted for it to stop. */
+  private void waitForSuccessor(SeizedThread thread) throws IOException {
+    int threadId = thread.getThreadId();
+    successorThreadIds.add(threadId);
+    try {
+      thread.waitForStop();
+    } finally {
+      successorThreadIds.remove(threadId);
+    }
   }
 
   private static boolean hasUntranslatableDeadline(TimeCall kind, SeccompCall call) {
@@ -174,7 +190,8 @@ final class TrappedCalls {
     int threadId = call.getThreadId();
     long startNanos = System.nanoTime();
     int refusalCount = 0;
-    while (!hasPendingInterrupt(threadId)) {
+    while (!hasPendingInterrupt(interruptedThreadIds, threadId)
+        && !hasPendingInterrupt(successorThreadIds, threadId)) {
       if (!stopping || System.nanoTime() - startNanos > STOP_PRECEDENCE.toNanos()) {
         Optional<SeizedThread> thread = SeizedThread.tryInterrupt(threadId);
         if (thread.isPresent()) {
@@ -198,9 +215,10 @@ final class TrappedCalls {
    * be that of a main thread which an exec has replaced, but the tracer removes it before it seizes
    * the successor. So the entry counts only if it is found after the thread's tracer.
    */
-  private boolean hasPendingInterrupt(int threadId) throws IOException {
-    return interruptedThreadIds.contains(threadId)
+  private static boolean hasPendingInterrupt(Set<Integer> threadIds, int threadId)
+      throws IOException {
+    return threadIds.contains(threadId)
         && TaskAccess.isWorkerThread(TaskAccess.readStatus(threadId).getNumber("TracerPid"))
-        && interruptedThreadIds.contains(threadId);
+        && threadIds.contains(threadId);
   }
 }

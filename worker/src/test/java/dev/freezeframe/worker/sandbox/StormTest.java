@@ -21,6 +21,7 @@ class StormTest {
         "vfork",
         "fork_in_exiting_thread",
         "exec_in_thread",
+        "exec_during_stat",
         "exit_in_thread",
         "signals",
         "job_control"

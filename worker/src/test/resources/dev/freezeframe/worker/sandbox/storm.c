@@ -10,6 +10,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -83,6 +84,16 @@ static void run_exec_in_thread(void) {
   expect_exit(pid, 7);
 }
 
+static void run_exec_during_stat(void) {
+  pid_t pid = fork();
+  if (pid == 0) {
+    start_thread(count_forever);
+    start_thread(execute_child);
+    for (;;) CHECK(stat(".", &(struct stat){0}) == 0);
+  }
+  expect_exit(pid, 7);
+}
+
 static void *exit_process(void *unused) {
   (void)unused;
   _exit(7);
@@ -144,9 +155,14 @@ static const struct {
   const char *name;
   void (*run)(void);
 } OPERATIONS[] = {
-    OPERATION(child),          OPERATION(vfork),          OPERATION(fork_in_exiting_thread),
-    OPERATION(exec_in_thread), OPERATION(exit_in_thread), OPERATION(signals),
+    OPERATION(child),
+    OPERATION(vfork),
+    OPERATION(fork_in_exiting_thread),
+    OPERATION(exec_in_thread),
+    OPERATION(exit_in_thread),
+    OPERATION(signals),
     OPERATION(job_control),
+    OPERATION(exec_during_stat),
 };
 
 int main(int argc, char **argv) {
