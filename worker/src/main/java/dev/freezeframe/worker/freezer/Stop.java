@@ -126,10 +126,21 @@ final class Stop {
           ? Progress.ADVANCING
           : Progress.POLLING;
     }
-    if (stopped) {
+    if (stopped && !hasReplacedMainThread()) {
       return Progress.STOPPED;
     }
     return waited || !needsPolling ? Progress.ADVANCING : Progress.POLLING;
+  }
+
+  /**
+   * A thread that calls exec swaps its ID with the dead main thread. If that happens between the
+   * examinations of the two, both appear to have exited, and the scan finds the same IDs.
+   */
+  private boolean hasReplacedMainThread() {
+    return tree.getProcesses().stream()
+        .map(process -> process.threadsById.get(process.pid))
+        .anyMatch(
+            thread -> thread != null && thread.exited && !thread.id.readStatus(table).hasExited());
   }
 
   /** Returns whether any thread was expected to trap. */

@@ -4,6 +4,8 @@ import dev.freezeframe.worker.linux.SeccompCall;
 import dev.freezeframe.worker.linux.SeizedThread;
 import dev.freezeframe.worker.linux.ThreadStatus;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -29,6 +31,8 @@ final class TrappedCalls {
   /** On i386: stime, settimeofday, adjtimex, and both forms of clock_settime and clock_adjtime. */
   private static final Set<Integer> I386_CLOCK_SETTERS = Set.of(25, 79, 124, 264, 343, 404, 405);
 
+  private record Seizure(int threadId, int tracerId) {}
+
   private final VdsoImage image;
   private final CallTranslator translator;
   private final Leaks leaks;
@@ -37,7 +41,7 @@ final class TrappedCalls {
   private final Set<Integer> interruptedThreadIds = ConcurrentHashMap.newKeySet();
 
   /** The threads that have been interrupted for a call of the main thread that they replace. */
-  private final Set<Integer> successorThreadIds = ConcurrentHashMap.newKeySet();
+  private final Set<Seizure> seizedSuccessors = ConcurrentHashMap.newKeySet();
 
   private volatile boolean stopping;
 
@@ -151,12 +155,13 @@ final class TrappedCalls {
 
   /** The successor can be waiting in a call of its own, which has to be aborted for it to stop. */
   private void waitForSuccessor(SeizedThread thread) throws IOException {
-    int threadId = thread.getThreadId();
-    successorThreadIds.add(threadId);
+    String tracerId = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
+    var seizure = new Seizure(thread.getThreadId(), Integer.parseInt(tracerId));
+    seizedSuccessors.add(seizure);
     try {
       thread.waitForStop();
     } finally {
-      successorThreadIds.remove(threadId);
+      seizedSuccessors.remove(seizure);
     }
   }
 
@@ -190,8 +195,7 @@ final class TrappedCalls {
     int threadId = call.getThreadId();
     long startNanos = System.nanoTime();
     int refusalCount = 0;
-    while (!hasPendingInterrupt(interruptedThreadIds, threadId)
-        && !hasPendingInterrupt(successorThreadIds, threadId)) {
+    while (!hasPendingInterrupt(threadId) && !isSeizedSuccessor(threadId)) {
       if (!stopping || System.nanoTime() - startNanos > STOP_PRECEDENCE.toNanos()) {
         Optional<SeizedThread> thread = SeizedThread.tryInterrupt(threadId);
         if (thread.isPresent()) {
@@ -215,10 +219,19 @@ final class TrappedCalls {
    * be that of a main thread which an exec has replaced, but the tracer removes it before it seizes
    * the successor. So the entry counts only if it is found after the thread's tracer.
    */
-  private static boolean hasPendingInterrupt(Set<Integer> threadIds, int threadId)
-      throws IOException {
-    return threadIds.contains(threadId)
-        && TaskAccess.isWorkerThread(TaskAccess.readStatus(threadId).getNumber("TracerPid"))
-        && threadIds.contains(threadId);
+  private boolean hasPendingInterrupt(int threadId) throws IOException {
+    return interruptedThreadIds.contains(threadId)
+        && TaskAccess.isWorkerThread(readTracerId(threadId))
+        && interruptedThreadIds.contains(threadId);
+  }
+
+  /** The tracer has to match, since {@link #waitForSuccessor} can have seized the dying thread. */
+  private boolean isSeizedSuccessor(int threadId) throws IOException {
+    return !seizedSuccessors.isEmpty()
+        && seizedSuccessors.contains(new Seizure(threadId, readTracerId(threadId)));
+  }
+
+  private static int readTracerId(int threadId) throws IOException {
+    return TaskAccess.readStatus(threadId).getNumber("TracerPid");
   }
 }
