@@ -35,6 +35,26 @@ time namespace 11 and CRIU 12. A prototype in C that patched the vDSO and inject
   request. An mtime in the future moved with the stop. Each now has a case.
 - A process inside `vfork` cannot trap before its child has called `execve`, so its timers run on (`pause-expires-alarm-of-vfork-parent`).
 
+## Races that only storms found
+
+A program whose secondary thread calls `execve` while its main thread is in `stat` was missed by 7 of 12,000 confirmed stops. The first guess was that both
+threads looked dead around the swap of their IDs; closing that window changed nothing. A log of each round showed the cause: a listing of `/proc/PID/task` during
+the swap can omit the PID, and the stop then took a thread count of 1 for proof that its one known thread, now gone, was the whole process. That did not
+depend on virtual time. The PID is now always tracked, examined last and verified after the scan: 0 of 40,000 stops.
+
+The same storm leaked errno 513 once. Three rules about which tracer's interrupt was pending became one: a call is aborted only after an interrupt that was
+sent while the call was waiting. Tracers repeat their interrupts, so no entry has to be removed in time.
+
+## A slow machine is no stall
+
+At a load of 90, the fault tests saw reruns that no fault explained, because any timer of the worker that fired over a second late counted as a stall.
+
+| Option | Verdict |
+| --- | --- |
+| Hide the wait afterwards | Impossible once another thread has read the clock, and a worker that does not run cannot stop that thread in time. |
+| Subtract the machine's CPU pressure | It is always high under load, so a suspended worker would go unnoticed there. |
+| Count a stall only if the kernel has stopped the worker | Chosen. A stop wakes a thread that otherwise sleeps forever. The watchdog bounds every other delay by the lease. |
+
 ## Tests that changed
 
 A task's own clock no longer shows a stop, so the kernel stamps the heartbeats of the fault tests and benchmarks (`WitnessClockTest`). The tests

@@ -1,6 +1,7 @@
 package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
@@ -8,28 +9,109 @@ import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deadlines and races, in one task or between several, that a pause must leave as they are. */
 class PausedDeadlinesIT {
   @RegisterExtension
-  static final TestCluster cluster = new TestCluster("--workers", 2, "--slots", 4);
+  static final TestCluster cluster = new TestCluster("--workers", 2, "--slots", 16);
+
+  @AutoClose private static final ExecutorService EXECUTOR = Executors.newFixedThreadPool(8);
 
   private final TaskProbe probe = cluster.createProbe();
   private final TestWorkflow workflow = cluster.createWorkflow();
 
-  @Test
-  void subsecondPausesChangeNoResultOfATaskWithAChannel() throws InterruptedException {
+  private interface Scenario {
+    void runScenario(PausedDeadlinesIT test) throws InterruptedException;
+  }
+
+  /** The scenarios mostly sleep, so they run side by side, the longest first. */
+  @TestFactory
+  List<DynamicTest> pausesChangeNoResult() {
+    return List.of(
+        createScenario(
+            "pauseDoesNotShortenTheSleepOfAReceiver",
+            PausedDeadlinesIT::pauseDoesNotShortenTheSleepOfAReceiver),
+        createScenario(
+            "shortPausesKeepTheOrderOfASenderAndAReceiverThatReadsAClock",
+            PausedDeadlinesIT::shortPausesKeepTheOrderOfASenderAndAReceiverThatReadsAClock),
+        createScenario(
+            "pauseDoesNotShortenTheSleepOfAWatchdog",
+            PausedDeadlinesIT::pauseDoesNotShortenTheSleepOfAWatchdog),
+        createScenario(
+            "pauseDoesNotShortenTheUsleepOfAWatchdog",
+            PausedDeadlinesIT::pauseDoesNotShortenTheUsleepOfAWatchdog),
+        createScenario(
+            "pauseDoesNotShortenTheSleepOfAReceiversDependency",
+            PausedDeadlinesIT::pauseDoesNotShortenTheSleepOfAReceiversDependency),
+        createScenario(
+            "longSleepDoesNotLoseToALoopOfShortOnes",
+            PausedDeadlinesIT::longSleepDoesNotLoseToALoopOfShortOnes),
+        createScenario(
+            "pauseDoesNotShortenTheUsleepBeforeAReceive",
+            PausedDeadlinesIT::pauseDoesNotShortenTheUsleepBeforeAReceive),
+        createScenario(
+            "pausesShortenNoLoopOfSleepsInATaskWithAChannel(sleep 1.5)",
+            test -> test.pausesShortenNoLoopOfSleepsInATaskWithAChannel("sleep 1.5")),
+        createScenario(
+            "pausesShortenNoLoopOfSleepsInATaskWithAChannel(./usleep 1500)",
+            test -> test.pausesShortenNoLoopOfSleepsInATaskWithAChannel("./usleep 1500")),
+        createScenario(
+            "subsecondPausesChangeNoResultOfATaskWithAChannel",
+            PausedDeadlinesIT::subsecondPausesChangeNoResultOfATaskWithAChannel),
+        createScenario(
+            "shortPausesChangeNoResultThroughALoopOfSleeps",
+            PausedDeadlinesIT::shortPausesChangeNoResultThroughALoopOfSleeps),
+        createScenario(
+            "threadedTaskWithAChannelFinishesUnderRepeatedPauses",
+            PausedDeadlinesIT::threadedTaskWithAChannelFinishesUnderRepeatedPauses),
+        createScenario(
+            "pollingTaskWithAChannelFinishesUnderRepeatedPauses",
+            PausedDeadlinesIT::pollingTaskWithAChannelFinishesUnderRepeatedPauses),
+        createScenario(
+            "sleepStillEndsWithinItsTimeout", PausedDeadlinesIT::sleepStillEndsWithinItsTimeout),
+        createScenario(
+            "pauseChangesNoResultThroughAHelperOfAPythonScript",
+            PausedDeadlinesIT::pauseChangesNoResultThroughAHelperOfAPythonScript),
+        createScenario(
+            "slowlyPollingTaskWithAChannelFinishesUnderRepeatedPauses(sleep 4)",
+            test -> test.slowlyPollingTaskWithAChannelFinishesUnderRepeatedPauses("sleep 4")),
+        createScenario(
+            "slowlyPollingTaskWithAChannelFinishesUnderRepeatedPauses(./usleep 4000)",
+            test -> test.slowlyPollingTaskWithAChannelFinishesUnderRepeatedPauses("./usleep 4000")),
+        createScenario(
+            "pauseDoesNotExpireAnAlarmThatAProgramHasInherited(./wrapper sh work)",
+            test -> test.pauseDoesNotExpireAnAlarmThatAProgramHasInherited("./wrapper sh work")),
+        createScenario(
+            "pauseDoesNotExpireAnAlarmThatAProgramHasInherited(make)",
+            test -> test.pauseDoesNotExpireAnAlarmThatAProgramHasInherited("make")));
+  }
+
+  private static DynamicTest createScenario(String name, Scenario scenario) {
+    Future<?> result =
+        EXECUTOR.submit(
+            () -> {
+              scenario.runScenario(new PausedDeadlinesIT());
+              return true;
+            });
+    return dynamicTest(name, result::get);
+  }
+
+  private void subsecondPausesChangeNoResultOfATaskWithAChannel() throws InterruptedException {
     addDeadlineTask("time.monotonic()").sendsTo("receiver");
     workflow.addTask("receiver", "true");
     assertDeadlineIsMetAfterSubsecondPauses();
   }
 
-  @Test
-  void shortPausesChangeNoResultThroughALoopOfSleeps() throws InterruptedException {
+  private void shortPausesChangeNoResultThroughALoopOfSleeps() throws InterruptedException {
     String script =
         """
         (wait_for_gate end; : >done) &
@@ -48,8 +130,7 @@ class PausedDeadlinesIT {
     assertDeadlineIsMet(run);
   }
 
-  @Test
-  void threadedTaskWithAChannelFinishesUnderRepeatedPauses() throws InterruptedException {
+  private void threadedTaskWithAChannelFinishesUnderRepeatedPauses() throws InterruptedException {
     workflow.writeSource(
         "reader.c",
         """
@@ -64,8 +145,7 @@ class PausedDeadlinesIT {
     assertTaskSurvivesPauses(1);
   }
 
-  @Test
-  void pollingTaskWithAChannelFinishesUnderRepeatedPauses() throws InterruptedException {
+  private void pollingTaskWithAChannelFinishesUnderRepeatedPauses() throws InterruptedException {
     String script =
         """
         (wait_for_gate end; : >done) & echo >>$PROBE/ready
@@ -76,9 +156,7 @@ class PausedDeadlinesIT {
     assertTaskSurvivesPauses(8);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"sleep 4", "./usleep 4000"})
-  void slowlyPollingTaskWithAChannelFinishesUnderRepeatedPauses(String sleepCommand)
+  private void slowlyPollingTaskWithAChannelFinishesUnderRepeatedPauses(String sleepCommand)
       throws InterruptedException {
     String script =
         """
@@ -92,9 +170,7 @@ class PausedDeadlinesIT {
   }
 
   /** The loop gives its job 12 s, and the job needs 1 s after the last pause. */
-  @ParameterizedTest
-  @ValueSource(strings = {"sleep 1.5", "./usleep 1500"})
-  void pausesShortenNoLoopOfSleepsInATaskWithAChannel(String sleepCommand)
+  private void pausesShortenNoLoopOfSleepsInATaskWithAChannel(String sleepCommand)
       throws InterruptedException {
     String script =
         """
@@ -117,8 +193,7 @@ class PausedDeadlinesIT {
     assertDeadlineIsMet(run);
   }
 
-  @Test
-  void pauseDoesNotShortenTheSleepOfAWatchdog() throws InterruptedException {
+  private void pauseDoesNotShortenTheSleepOfAWatchdog() throws InterruptedException {
     String watchdog = "sleep 12 & echo >>$PROBE/ready; wait; " + createSendCommand("truncated");
     workflow.addTask("watchdog", probe.createCommand(watchdog)).sendsTo("test");
     addJobAndReceiver("None");
@@ -126,16 +201,14 @@ class PausedDeadlinesIT {
     assertJobPrecedesSleepOf("watchdog");
   }
 
-  @Test
-  void pauseDoesNotShortenTheSleepOfAReceiversDependency() throws InterruptedException {
+  private void pauseDoesNotShortenTheSleepOfAReceiversDependency() throws InterruptedException {
     probe.addPythonTask(workflow, "timer", "append_line('ready', ''); time.sleep(12)");
     addJobAndReceiver("0.1").needs("timer");
 
     assertJobPrecedesSleepOf("timer");
   }
 
-  @Test
-  void pauseDoesNotShortenTheSleepOfAReceiver() throws InterruptedException {
+  private void pauseDoesNotShortenTheSleepOfAReceiver() throws InterruptedException {
     String job =
         "%s; echo >>$PROBE/sent; wait_for_gate end; sleep 2; %s"
             .formatted(createSendCommand("truncated"), createSendCommand("complete"));
@@ -159,8 +232,8 @@ class PausedDeadlinesIT {
     assertDeadlineIsMet(run);
   }
 
-  @Test
-  void shortPausesKeepTheOrderOfASenderAndAReceiverThatReadsAClock() throws InterruptedException {
+  private void shortPausesKeepTheOrderOfASenderAndAReceiverThatReadsAClock()
+      throws InterruptedException {
     String job =
         "%s; echo >>$PROBE/sent; sleep 12; %s"
             .formatted(createSendCommand("truncated"), createSendCommand("complete"));
@@ -192,8 +265,7 @@ class PausedDeadlinesIT {
     assertDeadlineIsMet(run);
   }
 
-  @Test
-  void sleepStillEndsWithinItsTimeout() throws InterruptedException {
+  private void sleepStillEndsWithinItsTimeout() throws InterruptedException {
     String script =
         """
         timeout 12 sh -c 'echo >>$PROBE/ready; exec sleep 6'
@@ -209,8 +281,7 @@ class PausedDeadlinesIT {
     assertThat(probe.listStartedAttempts("test")).containsExactly(1);
   }
 
-  @Test
-  void longSleepDoesNotLoseToALoopOfShortOnes() throws InterruptedException {
+  private void longSleepDoesNotLoseToALoopOfShortOnes() throws InterruptedException {
     String script =
         """
         (sleep 12; : >done) & echo >>$PROBE/ready
@@ -241,8 +312,7 @@ class PausedDeadlinesIT {
     assertThat(probe.listStartedAttempts(taskId)).containsExactly(1);
   }
 
-  @Test
-  void pauseDoesNotShortenTheUsleepOfAWatchdog() throws InterruptedException {
+  private void pauseDoesNotShortenTheUsleepOfAWatchdog() throws InterruptedException {
     String watchdog =
         "./usleep 12000 & echo >>$PROBE/ready; wait; " + createSendCommand("truncated");
     addTaskWithUsleep("watchdog", watchdog).sendsTo("test");
@@ -280,8 +350,7 @@ class PausedDeadlinesIT {
         .inputs("usleep.c");
   }
 
-  @Test
-  void pauseDoesNotShortenTheUsleepBeforeAReceive() throws InterruptedException {
+  private void pauseDoesNotShortenTheUsleepBeforeAReceive() throws InterruptedException {
     String job = "wait_for_gate end; sleep 1; " + createSendCommand("complete");
     workflow.addTask("job", probe.createCommand(job)).sendsTo("test");
     String receive =
@@ -318,8 +387,7 @@ class PausedDeadlinesIT {
     assertDeadlineIsMet(run);
   }
 
-  @Test
-  void pauseChangesNoResultThroughAHelperOfAPythonScript() throws InterruptedException {
+  private void pauseChangesNoResultThroughAHelperOfAPythonScript() throws InterruptedException {
     addDeadlineTask("int(os.popen('date +%s').read())");
     TestRun run = workflow.submit();
     probe.waitForLines("ready", 1);
@@ -329,9 +397,7 @@ class PausedDeadlinesIT {
     assertDeadlineIsMet(run);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"./wrapper sh work", "make"})
-  void pauseDoesNotExpireAnAlarmThatAProgramHasInherited(String command)
+  private void pauseDoesNotExpireAnAlarmThatAProgramHasInherited(String command)
       throws InterruptedException {
     workflow.writeSource(
         "wrapper.c",

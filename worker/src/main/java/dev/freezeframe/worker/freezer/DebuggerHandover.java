@@ -139,6 +139,7 @@ final class DebuggerHandover {
     fallback.abandonCgroup();
     waitForTraps(process);
     handoverListener.prepareHandover(process.pid);
+    process.getThreads().forEach(thread -> thread.tracee.ifPresent(tracees::pollEvent));
     List<TrackedThread> held = process.getThreads().stream().filter(TrackedThread::isHeld).toList();
     held.forEach(thread -> fallback.sendStop(process, thread));
     held.forEach(thread -> tracees.leaveToDebugger(thread.tracee.orElseThrow()));

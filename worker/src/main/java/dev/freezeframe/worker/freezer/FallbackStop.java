@@ -120,7 +120,15 @@ final class FallbackStop {
                     thread ->
                         thread.isHeld()
                             ? thread.tracee.filter(Tracee::isInGroupStop).isPresent()
+                                || hasPendingStop(thread)
                             : thread.id.readStatus(table).hasState('T')));
+  }
+
+  /** The SIGCONT of the thaw would discard it. */
+  private boolean hasPendingStop(TrackedThread thread) {
+    ThreadStatus status = thread.id.readStatus(table);
+    int signal = Signal.STOP.getNumber();
+    return status.hasSignal("ShdPnd", signal) || status.hasSignal("SigPnd", signal);
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Finds and seizes the threads of a task for one stop.
@@ -90,7 +91,7 @@ final class ProcessTree {
           table.readStatus(pid).flatMap(status -> findProcess(status.parentPid()));
       TrackedProcess process =
           processesByPid.computeIfAbsent(pid, _ -> new TrackedProcess(pid, parent));
-      added |= !addThreads(process, ProcessTable.listThreadIds(pid)).isEmpty();
+      added |= !addThreads(process, listThreadIds(pid)).isEmpty();
     }
     return added;
   }
@@ -188,11 +189,7 @@ final class ProcessTree {
         && (threadCount == 1 || process.getThreads().stream().allMatch(TrackedThread::isHeld))) {
       return true;
     }
-    List<Integer> threadIds =
-        threadCount == 1 ? List.of(process.pid) : ProcessTable.listThreadIds(process.pid);
-    if (threadIds.isEmpty() && reader.countThreads(process.pid) > 0) {
-      throw new IOException("cannot list the threads of PID " + process.pid);
-    }
+    List<Integer> threadIds = threadCount == 1 ? List.of(process.pid) : listThreadIds(process.pid);
     // A listing ends early if a thread exits during it.
     changed |= threadIds.size() != threadCount;
     changed |= process.threadsById.keySet().retainAll(new HashSet<>(threadIds));
@@ -203,5 +200,18 @@ final class ProcessTree {
       process.stopped = true;
     }
     return false;
+  }
+
+  /**
+   * The PID is the first ID of a process that exists, although a listing in an exec can omit it.
+   */
+  private List<Integer> listThreadIds(int pid) throws IOException {
+    List<Integer> threadIds = ProcessTable.listThreadIds(pid);
+    if (threadIds.isEmpty() && reader.countThreads(pid) > 0) {
+      throw new IOException("cannot list the threads of PID " + pid);
+    }
+    return threadIds.isEmpty()
+        ? threadIds
+        : Stream.concat(Stream.of(pid), threadIds.stream()).distinct().toList();
   }
 }

@@ -33,7 +33,7 @@ final class Stop {
   private static final Duration THAW_TRAP_TIMEOUT = Duration.ofMillis(100);
 
   /** A filter on the worker's own system calls can refuse ptrace for good. */
-  private static final Duration REFUSAL_RETRY_PERIOD = Duration.ofMillis(100);
+  private static final int MAX_REFUSAL_COUNT = 15;
 
   private static final Duration MAX_BUSY_PERIOD = Duration.ofSeconds(1);
 
@@ -54,6 +54,7 @@ final class Stop {
   private final KernelWaits kernelWaits;
   private final FallbackStop fallback;
   private final DebuggerHandover handover;
+  private final StopHooks hooks;
   private final List<BlockedCall> blockedCalls = new ArrayList<>();
   private volatile Optional<TaskThread> uninterruptibleThread = Optional.empty();
   private boolean scanned;
@@ -72,6 +73,7 @@ final class Stop {
     this.tree = tree;
     this.table = table;
     this.fallback = fallback;
+    this.hooks = hooks;
     kernelWaits = new KernelWaits(table);
     handover =
         new DebuggerHandover(
@@ -133,14 +135,22 @@ final class Stop {
   }
 
   /**
-   * A thread that calls exec swaps its ID with the dead main thread. If that happens between the
-   * examinations of the two, both appear to have exited, and the scan finds the same IDs.
+   * A thread that calls exec takes the ID of the main thread, so a scan can find the same IDs for
+   * other threads. The main thread is therefore examined last, and verified after the scan.
    */
   private boolean hasReplacedMainThread() {
-    return tree.getProcesses().stream()
-        .map(process -> process.threadsById.get(process.pid))
-        .anyMatch(
-            thread -> thread != null && thread.exited && !thread.id.readStatus(table).hasExited());
+    for (TrackedProcess process : tree.getProcesses()) {
+      TrackedThread thread = process.threadsById.get(process.pid);
+      // The scan has polled a held one.
+      if (thread != null && !thread.isHeld()) {
+        ThreadStatus status = thread.id.readStatus(table);
+        if (status.hasExited() != thread.exited
+            || (thread.waitingInKernel && status.getNumber("TracerPid") != thread.tracerId)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns whether any thread was expected to trap. */
@@ -174,7 +184,7 @@ final class Stop {
     for (TrackedProcess process : List.copyOf(tree.getProcesses())) {
       process.stopped = false;
       boolean processStopped = true;
-      for (TrackedThread thread : List.copyOf(process.getThreads())) {
+      for (TrackedThread thread : List.copyOf(process.getThreads()).reversed()) {
         if (!thread.isHeld()) {
           process.settled = false;
           processStopped &= examineThread(process, thread);
@@ -193,24 +203,30 @@ final class Stop {
   private boolean examineThread(TrackedProcess process, TrackedThread thread) throws IOException {
     ThreadStatus status = thread.id.readStatus(table);
     thread.exited = status.hasExited();
+    thread.tracerId = status.getNumber("TracerPid");
     thread.waitingInKernel = false;
     if (thread.exited) {
       return true;
     }
     if (thread.isTraced()) {
-      thread.tracee.orElseThrow().interrupt();
-      return examinePendingThread(thread, status);
+      return thread.tracee.orElseThrow().interrupt() && examinePendingThread(thread, status);
+    }
+    if (isBlockedInTranslation(thread, status)) {
+      return true;
     }
     if (handover.isBeingRead(process)) {
       return true;
     }
-    continuedThreadFound |= !fallback.isStopInEffect(process, status) && !status.hasState('D');
+    continuedThreadFound |=
+        !fallback.isStopInEffect(process, status)
+            && !status.hasState('D')
+            && !hooks.isRetained(thread.id);
     if (!handover.isLeftToDebugger(process)) {
       handover.beginSeize(thread);
       if (tree.trySeize(thread)) {
         return false;
       }
-      if (!fallback.hasAffected(process) && isRefusalTransient(thread, status)) {
+      if (!fallback.hasAffected(process) && isRefusalTransient(thread)) {
         needsPolling = true;
         return false;
       }
@@ -220,16 +236,40 @@ final class Stop {
     return stopped;
   }
 
+  /** Returns whether another thread of the worker waits for a slow call of {@code thread}. */
+  private boolean isBlockedInTranslation(TrackedThread thread, ThreadStatus status) {
+    return thread.tracerId != 0
+        && (status.hasState('D') || status.hasState('S'))
+        && isBlockedCallDue()
+        && hooks.tryRetainThread(thread.id, thread.tracerId)
+        && recordBlockedCall(thread);
+  }
+
+  private boolean isBlockedCallDue() {
+    return System.nanoTime() - startNanos >= BLOCKED_CALL_DELAY.toNanos();
+  }
+
+  private boolean recordBlockedCall(TrackedThread thread) {
+    Optional<BlockedCall> call = kernelWaits.findBlockedCall(thread.id);
+    call.ifPresent(blockedCalls::add);
+    thread.waitingInKernel = call.isPresent();
+    return call.isPresent();
+  }
+
   /**
    * Another thread of the worker traces only briefly, any tracer may just have detached, and most
    * execs end soon.
    */
-  private boolean isRefusalTransient(TrackedThread thread, ThreadStatus status) {
+  private boolean isRefusalTransient(TrackedThread thread) {
+    ThreadStatus status = thread.id.readStatus(table);
     int tracerId = status.getNumber("TracerPid");
-    Duration period = thread.inExec ? BLOCKED_CALL_DELAY : REFUSAL_RETRY_PERIOD;
-    return tracerId != 0
-        ? isWorkerThread(tracerId)
-        : System.nanoTime() - startNanos < period.toNanos() && kernelWaits.mayTrace(thread.id);
+    if (tracerId != 0 || status.hasExited()) {
+      thread.refusalCount = 0;
+      return status.hasExited() || isWorkerThread(tracerId);
+    }
+    boolean mayEndSoon =
+        thread.inExec ? !isBlockedCallDue() : ++thread.refusalCount <= MAX_REFUSAL_COUNT;
+    return mayEndSoon && kernelWaits.mayTrace(thread.id);
   }
 
   private static boolean isWorkerThread(int threadId) {
@@ -265,10 +305,8 @@ final class Stop {
         return true;
       }
       uninterruptibleThread = Optional.of(thread.id);
-      if (System.nanoTime() - startNanos >= BLOCKED_CALL_DELAY.toNanos()) {
-        Optional<BlockedCall> call = kernelWaits.findBlockedCall(thread.id);
-        call.ifPresent(blockedCalls::add);
-        thread.waitingInKernel = call.isPresent();
+      if (isBlockedCallDue()) {
+        recordBlockedCall(thread);
       }
     }
     if (!thread.waitingInKernel) {

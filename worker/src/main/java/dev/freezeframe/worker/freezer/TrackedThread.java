@@ -20,6 +20,12 @@ final class TrackedThread {
   /** Whether it was not held, but certain to stop before it executes, in the last round. */
   boolean waitingInKernel;
 
+  /** The ID of its tracer or 0, if it was not held in the last round. */
+  int tracerId;
+
+  /** The number of successive refusals of its seizure that no tracer explains. */
+  int refusalCount;
+
   /** Whether the last attempt to seize it has found it asleep inside exec. */
   boolean inExec;
 

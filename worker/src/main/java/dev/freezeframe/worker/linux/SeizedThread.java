@@ -60,12 +60,14 @@ public final class SeizedThread {
   private static final int WNOHANG = 1;
   private static final int WSTOPPED = 2;
   private static final int WEXITED = 4;
+  private static final int WCONTINUED = 8;
   private static final int WNOWAIT = 0x1000000;
 
   /** {@code __WNOTHREAD | __WALL}. */
   private static final int OWN_TRACEES = 0x60000000;
 
   private static final int CLD_TRAPPED = 4;
+  private static final int CLD_CONTINUED = 6;
   private static final int CODE_OFFSET = 8;
   private static final int PID_OFFSET = 16;
   private static final int TIMER_ID_OFFSET = 16;
@@ -121,6 +123,35 @@ public final class SeizedThread {
 
   public int getThreadId() {
     return threadId;
+  }
+
+  /** Returns the ID that {@code TracerPid} shows for the tracees of the calling thread. */
+  public static int getTracerId() {
+    return (int) SystemCall.GETTID.tryInvokeFast(0, 0, 0, 0, 0);
+  }
+
+  /** Returns false if the thread's ID no longer names a tracee of the calling thread. */
+  public boolean tryRepeatInterrupt() {
+    return SystemCall.PTRACE.tryInvokeFast(PTRACE_INTERRUPT, threadId, 0, 0, 0) == 0;
+  }
+
+  /** Returns whether {@link #waitForStop} would return at once. */
+  public boolean hasEvent() throws ErrnoException {
+    return tryWait(WSTOPPED | WEXITED | WNOWAIT | WNOHANG);
+  }
+
+  /**
+   * Returns whether the parent of the thread's process has yet to wait for its continuation. The
+   * thread is in a {@link Stop#EVENT} before and after.
+   */
+  public boolean hasContinuationEvent() throws ErrnoException {
+    // The status of the trap would hide it.
+    tryWait(WSTOPPED | WNOHANG);
+    boolean found =
+        tryWait(WCONTINUED | WNOHANG | WNOWAIT)
+            && buffer.get(JAVA_INT, CODE_OFFSET) == CLD_CONTINUED;
+    trapAgain();
+    return found;
   }
 
   /** Returns false if the thread has been killed since its last stop. */
@@ -283,14 +314,14 @@ public final class SeizedThread {
   }
 
   /** Returns the previous mask. */
-  private long blockSignals(long newMask) throws ErrnoException {
+  public long blockSignals(long newMask) throws ErrnoException {
     sendRequest(PTRACE_GETSIGMASK, Long.BYTES, buffer.address());
     long signalMask = buffer.get(JAVA_LONG, 0);
     writeSignalMask(newMask);
     return signalMask;
   }
 
-  private void writeSignalMask(long signalMask) throws ErrnoException {
+  public void writeSignalMask(long signalMask) throws ErrnoException {
     buffer.set(JAVA_LONG, 0, signalMask);
     sendRequest(PTRACE_SETSIGMASK, Long.BYTES, buffer.address());
   }

@@ -44,6 +44,10 @@ final class HeldCallStop {
     return currentHold.isPresent();
   }
 
+  boolean ownsRequest(StopRequest request) {
+    return currentHold.filter(request::hasListener).isPresent();
+  }
+
   void setRunningToSafepoint(boolean running) {
     runningToSafepoint = running;
   }

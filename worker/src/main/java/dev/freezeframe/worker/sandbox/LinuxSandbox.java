@@ -460,8 +460,10 @@ final class LinuxSandbox implements Sandbox {
                             }));
   }
 
+  /** A stop for a held call counts as a thaw, since the release of that call can wait for one. */
   private void reportThaw() {
-    if (!needsThaw && pendingThawCount == 0 && !killRequested) {
+    boolean isThawed = !needsThaw || stopRequest.filter(heldCallStop::ownsRequest).isPresent();
+    if (isThawed && pendingThawCount == 0 && !killRequested) {
       thawListener.ifPresent(Runnable::run);
       thawListener = Optional.empty();
     }
@@ -530,7 +532,7 @@ final class LinuxSandbox implements Sandbox {
 
   /** Yields to every other stop, like {@link #stopForInspection}. */
   void stopForHeldCall(StopListener listener) {
-    if (isExecuting()) {
+    if (isExecuting() && pendingThawCount == 0) {
       delays.beginStop();
       beginStop(listener, /* acceptsBlockedCalls= */ true);
     }

@@ -28,6 +28,7 @@ final class Supervisor implements AutoCloseable {
   private final boolean namespaces;
   private final EventLoop loop = new EventLoop("sandbox-supervisor", /* favored= */ true);
   private final ReadBuffer buffer = new ReadBuffer();
+  private final StopDetector stopDetector = new StopDetector();
   private final Watchdog watchdog;
   private final Set<LinuxSandbox> sandboxes = new HashSet<>();
   private final Set<LinuxSandbox> sandboxesAwaitingFeed = new HashSet<>();
@@ -97,6 +98,9 @@ final class Supervisor implements AutoCloseable {
   }
 
   void addSandbox(LinuxSandbox sandbox) throws IOException {
+    if (sandboxes.isEmpty()) {
+      stopDetector.wasStoppedSinceLastCall();
+    }
     sandboxes.add(sandbox);
     sandbox.watchSetup();
     scheduleOrphanReaping();
@@ -120,12 +124,17 @@ final class Supervisor implements AutoCloseable {
   }
 
   /**
-   * A task waits for a stalled worker in its log writes, its calls and its observed system calls.
+   * A task waits for a stopped worker in its log writes, its calls and its trapped system calls. A
+   * worker that is only slow is part of a slow machine, which disturbs no task.
    */
   void detectStall() {
     long nowNanos = System.nanoTime();
     Duration gap = Duration.ofNanos(nowNanos - stallCheckNanos);
-    if (isStall(gap)) {
+    // A freeze calls this for every task, which may not cost a procfs read each.
+    if (gap.compareTo(STALL_CHECK_INTERVAL) < 0) {
+      return;
+    }
+    if (stopDetector.wasStoppedSinceLastCall() && isStall(gap)) {
       sandboxes.forEach(sandbox -> sandbox.recordStall(gap));
     }
     stallCheckNanos = nowNanos;
@@ -189,6 +198,7 @@ final class Supervisor implements AutoCloseable {
       LOGGER.warn("Task processes still exist {} s after SIGKILL", SHUTDOWN_TIMEOUT.toSeconds());
     }
     watchdog.close();
+    stopDetector.close();
     loop.close();
   }
 }

@@ -73,7 +73,10 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
         new TaskFreezer.Listener() {
           @Override
           public void onStopped(List<BlockedCall> blockedCalls) {
-            stopped.complete(true);
+            // On a slow disk, the shell can still be inside its exec.
+            if (blockedCalls.isEmpty()) {
+              stopped.complete(true);
+            }
           }
 
           @Override
@@ -110,8 +113,23 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   }
 
   @Override
-  public void afterInterrupt(TaskThread thread) {
-    time.recordInterrupt(thread.threadId());
+  public void afterInterrupt(TaskThread thread, long startNanos) {
+    time.recordInterrupt(thread.threadId(), startNanos);
+  }
+
+  @Override
+  public void afterTrap(TaskThread thread) {
+    time.getRetainedThreads().restoreThread(thread.threadId());
+  }
+
+  @Override
+  public boolean tryRetainThread(TaskThread thread, int tracerId) {
+    return time.getRetainedThreads().tryRetainThread(thread.threadId(), tracerId);
+  }
+
+  @Override
+  public boolean isRetained(TaskThread thread) {
+    return time.getRetainedThreads().isRetained(thread.threadId());
   }
 
   @Override
@@ -177,7 +195,6 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   @Override
   public void beforeDetach(Tracee tracee) {
     TaskThread thread = tracee.getThread();
-    time.recordEndOfTracing(thread.threadId());
     time.releaseThread(thread.pid(), thread.threadId());
     if (!time.hasFilter() && tracee.hasShortenedCall()) {
       leakListener.accept(
@@ -185,11 +202,6 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
               "a thread was traced until the end of its call, so that no debugger could attach",
               /* affectsSuccess= */ false));
     }
-  }
-
-  @Override
-  public void beforeEndOfTracing(TaskThread thread) {
-    time.recordEndOfTracing(thread.threadId());
   }
 
   @Override

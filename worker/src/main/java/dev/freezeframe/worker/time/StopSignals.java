@@ -24,10 +24,16 @@ import java.util.Set;
 final class StopSignals {
   private static final int RT_SIGTIMEDWAIT = 128;
   private static final int WAITID = 247;
+  private static final int P_ALL = 0;
   private static final int P_PID = 1;
 
   /** {@code WCONTINUED | WNOHANG | __WALL}. */
   private static final int WAIT_OPTIONS = 8 | 1 | 0x40000000;
+
+  /** Adds {@code WSTOPPED | WEXITED | WNOWAIT}. */
+  private static final int PEEK_OPTIONS = WAIT_OPTIONS | 2 | 4 | 0x1000000;
+
+  private static final int SIGNAL_INFO_WORDS = 16;
 
   /** The codes before it are those of an exit, and all others of a stop or a continuation. */
   private static final int CLD_TRAPPED = 4;
@@ -46,16 +52,39 @@ final class StopSignals {
   /** The signaled processes that had no held thread at the thaw. */
   private final Set<Integer> latePids = new HashSet<>();
 
+  /** The processes whose parent had yet to wait for a continuation by the task itself. */
+  private final Set<Integer> continuedPids = new HashSet<>();
+
   StopSignals(Inspector inspector, Leaks leaks) {
     this.inspector = inspector;
     this.leaks = leaks;
+  }
+
+  /** Must precede the SIGSTOP, which erases the event of an earlier continuation. */
+  void recordHandover(StoppedProcess process) {
+    if (process.heldThreadIds().isEmpty()) {
+      return;
+    }
+    int threadId = process.heldThreadIds().getFirst();
+    try {
+      if (SeizedThread.borrowThread(threadId, threadId == process.pid()).hasContinuationEvent()) {
+        continuedPids.add(process.pid());
+      }
+    } catch (IOException e) {
+      reportFailure(threadId, e);
+    }
   }
 
   /** Reports the signaled threads in which no call can be injected. */
   void checkUntracedThreads(List<Integer> threadIds, Set<Integer> pids) {
     for (int threadId : threadIds) {
       try {
-        int tracerId = TaskAccess.readStatus(threadId).getNumber("TracerPid");
+        ThreadStatus status = TaskAccess.readStatus(threadId);
+        int tracerId = status.getNumber("TracerPid");
+        // The SIGCONT discards a SIGSTOP that has waited for a slow exec throughout the stop.
+        if (tracerId == 0 && !status.hasState('T')) {
+          continue;
+        }
         // A user's debugger that is still attached stops the process as it pleases.
         if (tracerId == 0 || pids.contains(TaskAccess.readStatus(tracerId).getNumber("Tgid"))) {
           throw new IOException("it has a tracer or permits none");
@@ -78,6 +107,7 @@ final class StopSignals {
         reportFailure(pid, e);
       }
     }
+    continuedPids.clear();
   }
 
   /** Must precede the release of a thread. A vfork parent traps only after the thaw. */
@@ -111,6 +141,10 @@ final class StopSignals {
       return;
     }
     discardContinueSignal(inspector.inspectProcess(process));
+    if (continuedPids.contains(process.pid())) {
+      // The event of the thaw's SIGCONT replaces the task's own.
+      return;
+    }
     StoppedProcess parent = processesByPid.get(status.getNumber("PPid"));
     if (parent != null && parent.heldThreadIds().isEmpty()) {
       childPidsByLateParent
@@ -149,21 +183,23 @@ final class StopSignals {
             WAITID, P_PID, Long.parseLong(childPids[depth - 1]), 0, WAIT_OPTIONS, 0);
       }
     }
-    // One pending SIGCHLD also stands for the later exit of another child.
+    // One pending SIGCHLD also stands for the events of other children.
     Optional<Integer> code = thread.findPendingSignalCode(Signal.CHILD);
-    if (code.isPresent() && code.get() >= CLD_TRAPPED && !hasExitedChild(parent.process().pid())) {
+    if (code.isPresent() && code.get() >= CLD_TRAPPED && !hasChildEvent(parent)) {
       discardSignal(parent, Signal.CHILD);
     }
   }
 
-  private static boolean hasExitedChild(int pid) throws IOException {
-    for (int childPid : new ProcessTable().listChildren(pid)) {
-      ThreadStatus status = TaskAccess.readStatus(childPid);
-      if (status.hasExited()) {
-        return true;
-      }
+  private static boolean hasChildEvent(TaskProcesses.Target parent) throws IOException {
+    if (new ProcessTable().listChildren(parent.process().pid()).isEmpty()) {
+      return false;
     }
-    return false;
+    try (var injector = new CallInjector(parent.thread(), parent.vdso())) {
+      long[] signalInfo =
+          injector.injectWithBuffer(
+              WAITID, new long[SIGNAL_INFO_WORDS], P_ALL, 0, BUFFER, PEEK_OPTIONS, 0);
+      return signalInfo[0] != 0;
+    }
   }
 
   private static void discardSignal(TaskProcesses.Target process, Signal signal)

@@ -97,6 +97,25 @@ enum TimeCall {
     };
   }
 
+  /** Returns whether the call can wait for a disk or a file server. */
+  boolean accessesFiles() {
+    return switch (this) {
+      case NEWFSTATAT,
+          FSTAT,
+          STATX,
+          STAT,
+          LSTAT,
+          EXECVE,
+          EXECVEAT,
+          UTIMENSAT,
+          UTIME,
+          UTIMES,
+          FUTIMESAT ->
+          true;
+      default -> false;
+    };
+  }
+
   String getName() {
     return name().toLowerCase(Locale.ROOT);
   }

@@ -4,9 +4,8 @@ import dev.freezeframe.worker.linux.SeccompCall;
 import dev.freezeframe.worker.linux.SeizedThread;
 import dev.freezeframe.worker.linux.ThreadStatus;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,21 +30,19 @@ final class TrappedCalls {
   /** On i386: stime, settimeofday, adjtimex, and both forms of clock_settime and clock_adjtime. */
   private static final Set<Integer> I386_CLOCK_SETTERS = Set.of(25, 79, 124, 264, 343, 404, 405);
 
-  private record Seizure(int threadId, int tracerId) {}
-
   private final VdsoImage image;
   private final CallTranslator translator;
   private final Leaks leaks;
 
-  /** The threads that the task's tracer has interrupted, and has yet to release. */
-  private final Set<Integer> interruptedThreadIds = ConcurrentHashMap.newKeySet();
+  private final RetainedThreads retainedThreads;
 
-  /** The threads that have been interrupted for a call of the main thread that they replace. */
-  private final Set<Seizure> seizedSuccessors = ConcurrentHashMap.newKeySet();
+  /** For each thread ID, a time that precedes the last interrupt by any tracer of the worker. */
+  private final Map<Integer, Long> interruptNanosByThreadId = new ConcurrentHashMap<>();
 
   private volatile boolean stopping;
 
-  TrappedCalls(VdsoImage image, VirtualClock clock, Leaks leaks) {
+  TrappedCalls(VdsoImage image, VirtualClock clock, RetainedThreads retainedThreads, Leaks leaks) {
+    this.retainedThreads = retainedThreads;
     this.image = image;
     this.leaks = leaks;
     translator = new CallTranslator(image, clock);
@@ -53,14 +50,12 @@ final class TrappedCalls {
 
   void setStopping(boolean isStopping) {
     stopping = isStopping;
+    interruptNanosByThreadId.clear();
   }
 
-  void recordInterrupt(int threadId) {
-    interruptedThreadIds.add(threadId);
-  }
-
-  void recordRelease(int threadId) {
-    interruptedThreadIds.remove(threadId);
+  /** A tracer has to repeat its interrupt until the thread has trapped. */
+  void recordInterrupt(int threadId, long startNanos) {
+    interruptNanosByThreadId.put(threadId, startNanos);
   }
 
   /** Returns whether {@code call} needs no {@link #handleCall}. Does not block. */
@@ -136,6 +131,9 @@ final class TrappedCalls {
       try {
         // An exec in another thread kills a main thread, and takes over its ID.
         if (call.isPending()) {
+          if (kind.accessesFiles()) {
+            retainedThreads.beginTranslation(threadId);
+          }
           translator.translateCall(kind, call, thread.get());
         } else {
           waitForSuccessor(thread.get());
@@ -147,7 +145,7 @@ final class TrappedCalls {
       } finally {
         // The thread cannot stop, as its release requires, while it waits for an answer.
         call.continueCall();
-        thread.get().release();
+        retainedThreads.releaseThread(threadId, thread.get(), image);
       }
     }
     return true;
@@ -155,14 +153,14 @@ final class TrappedCalls {
 
   /** The successor can be waiting in a call of its own, which has to be aborted for it to stop. */
   private void waitForSuccessor(SeizedThread thread) throws IOException {
-    String tracerId = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
-    var seizure = new Seizure(thread.getThreadId(), Integer.parseInt(tracerId));
-    seizedSuccessors.add(seizure);
-    try {
-      thread.waitForStop();
-    } finally {
-      seizedSuccessors.remove(seizure);
+    while (!thread.hasEvent()) {
+      long startNanos = System.nanoTime();
+      if (thread.tryRepeatInterrupt()) {
+        recordInterrupt(thread.getThreadId(), startNanos);
+      }
+      LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
     }
+    thread.waitForStop();
   }
 
   private static boolean hasUntranslatableDeadline(TimeCall kind, SeccompCall call) {
@@ -195,7 +193,7 @@ final class TrappedCalls {
     int threadId = call.getThreadId();
     long startNanos = System.nanoTime();
     int refusalCount = 0;
-    while (!hasPendingInterrupt(threadId) && !isSeizedSuccessor(threadId)) {
+    while (!wasInterruptedAfter(threadId, startNanos)) {
       if (!stopping || System.nanoTime() - startNanos > STOP_PRECEDENCE.toNanos()) {
         Optional<SeizedThread> thread = SeizedThread.tryInterrupt(threadId);
         if (thread.isPresent()) {
@@ -215,23 +213,11 @@ final class TrappedCalls {
   }
 
   /**
-   * Without an interrupt, the thread would see the kernel's restart code as an error. An entry can
-   * be that of a main thread which an exec has replaced, but the tracer removes it before it seizes
-   * the successor. So the entry counts only if it is found after the thread's tracer.
+   * Without a pending interrupt, the thread would see the kernel's restart code as an error. An
+   * interrupt after {@code pendingNanos}, when the call was waiting, has reached the caller and is
+   * still pending, or else the call has ended and its answer has no effect.
    */
-  private boolean hasPendingInterrupt(int threadId) throws IOException {
-    return interruptedThreadIds.contains(threadId)
-        && TaskAccess.isWorkerThread(readTracerId(threadId))
-        && interruptedThreadIds.contains(threadId);
-  }
-
-  /** The tracer has to match, since {@link #waitForSuccessor} can have seized the dying thread. */
-  private boolean isSeizedSuccessor(int threadId) throws IOException {
-    return !seizedSuccessors.isEmpty()
-        && seizedSuccessors.contains(new Seizure(threadId, readTracerId(threadId)));
-  }
-
-  private static int readTracerId(int threadId) throws IOException {
-    return TaskAccess.readStatus(threadId).getNumber("TracerPid");
+  private boolean wasInterruptedAfter(int threadId, long pendingNanos) {
+    return interruptNanosByThreadId.getOrDefault(threadId, pendingNanos) - pendingNanos > 0;
   }
 }

@@ -63,6 +63,7 @@ public final class VirtualTime {
   private final WaitDeadlines deadlines = new WaitDeadlines(this::getTracer, leaks);
   private final InterruptedWaits waits = new InterruptedWaits(clock, deadlines);
   private final StopSignals stopSignals = new StopSignals(this::inspectProcess, leaks);
+  private final RetainedThreads retainedThreads = new RetainedThreads(this::getTracer, leaks);
   private final Optional<Parts> parts;
   private final Map<Integer, ProcessState> lateProcesses = new HashMap<>();
   private volatile Optional<Tracer> tracer = Optional.empty();
@@ -83,7 +84,7 @@ public final class VirtualTime {
   }
 
   private Parts createParts(VirtualTimeService.Support support, AttachmentCounter attachments) {
-    var calls = new TrappedCalls(support.image(), clock, leaks);
+    var calls = new TrappedCalls(support.image(), clock, retainedThreads, leaks);
     var filter = new TaskFilter(support.pool(), calls, attachments, leaks);
     return new Parts(calls, filter, new TaskProcesses(support, filter, this::getTracer));
   }
@@ -145,14 +146,13 @@ public final class VirtualTime {
     }
   }
 
-  /** Records that the thread will trap before its next instruction. */
-  public void recordInterrupt(int threadId) {
-    parts.ifPresent(found -> found.calls().recordInterrupt(threadId));
+  /** Records that the thread was interrupted after {@code startNanos}. */
+  public void recordInterrupt(int threadId, long startNanos) {
+    parts.ifPresent(found -> found.calls().recordInterrupt(threadId, startNanos));
   }
 
-  /** Undoes {@link #recordInterrupt}, before the thread can execute or its ID be reused. */
-  public void recordEndOfTracing(int threadId) {
-    parts.ifPresent(found -> found.calls().recordRelease(threadId));
+  public RetainedThreads getRetainedThreads() {
+    return retainedThreads;
   }
 
   /** Records that no thread can execute. */
@@ -238,6 +238,9 @@ public final class VirtualTime {
   public void recordHandover(int pid, List<StoppedProcess> processes) {
     ClockStop stop = currentStop.orElseThrow();
     for (StoppedProcess process : processes) {
+      if (process.pid() == pid) {
+        stopSignals.recordHandover(process);
+      }
       if (process.pid() == pid && stop.hasSuspendedProcess(pid)) {
         for (int threadId : process.heldThreadIds()) {
           try {
@@ -293,6 +296,7 @@ public final class VirtualTime {
     exposedNanos += stop.findExposure().isPresent() ? stop.getLengthNanos() : 0;
     currentStop = Optional.empty();
     parts.ifPresent(found -> found.calls().setStopping(false));
+    retainedThreads.requestSeizures();
   }
 
   /** Reports those {@code untracedThreadIds} of a stop with SIGSTOP whose task can notice it. */

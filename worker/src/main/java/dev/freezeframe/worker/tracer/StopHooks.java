@@ -16,8 +16,27 @@ public interface StopHooks {
   /** {@code thread} is about to be seized. The confirmation of the stop waits for this. */
   default void beforeInterrupt(TaskThread thread) {}
 
-  /** {@code thread} will trap before its next instruction. */
-  default void afterInterrupt(TaskThread thread) {}
+  /**
+   * The thread that had the ID of {@code thread} after {@code startNanos} will trap before its next
+   * instruction. This is repeated until it has.
+   */
+  default void afterInterrupt(TaskThread thread, long startNanos) {}
+
+  /** {@code thread} has become held, and nothing has read its registers yet. */
+  default void afterTrap(TaskThread thread) {}
+
+  /**
+   * Returns whether {@code tracerId} is another thread of the worker that traces {@code thread},
+   * and now guarantees that it executes no instruction before the tracer thread has seized it.
+   */
+  default boolean tryRetainThread(TaskThread thread, int tracerId) {
+    return false;
+  }
+
+  /** Returns whether {@link #tryRetainThread} is in effect for {@code thread}. */
+  default boolean isRetained(TaskThread thread) {
+    return false;
+  }
 
   /** The held process {@code pid} is about to get SIGSTOP, and be left to a debugger. */
   default void beforeHandover(StoppedTask task, int pid) {}
@@ -33,9 +52,6 @@ public interface StopHooks {
 
   /** The thaw has sent SIGCONT to {@code signaledPids}, and has yet to release any held thread. */
   default void afterContinue(StoppedTask task, List<Integer> signaledPids) {}
-
-  /** {@code thread} has ended, or is about to be detached. */
-  default void beforeEndOfTracing(TaskThread thread) {}
 
   /** The tracer thread is about to exit. */
   default void afterClose() {}

@@ -24,7 +24,17 @@ public final class Tracee {
       CallJudge judge,
       OpenCompletions completions,
       StopHooks hooks,
-      BiConsumer<TaskThread, String> interruptionListener) {}
+      BiConsumer<TaskThread, String> interruptionListener) {
+    /** Returns false if the ID of {@code thread} names no tracee. */
+    boolean tryInterrupt(TaskThread thread) {
+      long startNanos = System.nanoTime();
+      boolean interrupted = ptrace.tryInterrupt(thread.threadId());
+      if (interrupted) {
+        hooks.afterInterrupt(thread, startNanos);
+      }
+      return interrupted;
+    }
+  }
 
   private static final long EAGAIN = -11;
   private static final long EPIPE = -32;
@@ -111,16 +121,19 @@ public final class Tracee {
     return state instanceof Held(Trap trap) ? Optional.of(trap) : Optional.empty();
   }
 
-  /** Makes a thread that is not held trap. This ends the remainder of a call early. */
-  public void interrupt() {
-    if (!isHeld() && !isReleased()) {
-      ptrace.tryInterrupt(threadId);
-    }
+  /**
+   * Makes a thread that is not held trap, and returns whether its ID still names a tracee. This
+   * ends the remainder of a call early.
+   */
+  public boolean interrupt() {
+    return !isReleased() && (isHeld() || context.tryInterrupt(thread));
   }
 
   /** Applies the thread's wait status, and returns whether its state has changed. */
   boolean handleEvent(Optional<Ptrace.Event> event) {
-    if (isHeld() && event.filter(Trap.class::isInstance).isPresent()) {
+    if (isHeld() && event.orElse(null) instanceof Trap trap) {
+      // An injected call can have let a pending SIGSTOP take effect.
+      state = new Held(trap);
       return false;
     }
     if (event.isEmpty()) {
@@ -149,7 +162,6 @@ public final class Tracee {
     if (signal != Signal.KILL.getNumber() && signal != Signal.PIPE.getNumber()) {
       unfinishedCallName.ifPresent(this::reportInterruption);
     }
-    context.hooks().beforeEndOfTracing(thread);
     ptrace.reapThread(thread.pid(), threadId);
     context.completions().closeCompletion(thread);
     state = new Released();
@@ -159,6 +171,7 @@ public final class Tracee {
     resolved = false;
     if (!(state instanceof Completing(String callName, Registers original, boolean entered))) {
       state = new Held(trap);
+      context.hooks().afterTrap(thread);
     } else if (!trap.isSystemCall()) {
       ptrace.writeRegisters(threadId, original);
       state = new Held(trap);
@@ -250,6 +263,9 @@ public final class Tracee {
 
   /** Lets a held thread continue after the thaw with the number {@code thawCount}. */
   void resume(long thawCount) {
+    if (state instanceof Interrupting) {
+      interrupt();
+    }
     if (!(state instanceof Held(Trap trap))) {
       return;
     }
@@ -290,7 +306,6 @@ public final class Tracee {
   /** Releases a held thread. */
   public void detach() {
     if (state instanceof Held(Trap trap)) {
-      context.hooks().beforeEndOfTracing(thread);
       detachFrom(trap);
       context.completions().closeCompletion(thread);
     }
@@ -307,11 +322,6 @@ public final class Tracee {
   /** Lets a held thread receive {@code signal} unless it is 0, and trap before it executes. */
   public void trapAgain(int signal) {
     ptrace.tryInterrupt(threadId);
-    resumeUntilCall(signal);
-  }
-
-  /** Lets a held thread execute until it enters or leaves a system call, or gets a signal. */
-  public void resumeUntilCall(int signal) {
     state = new Interrupting();
     ptrace.resumeThread(threadId, signal);
   }

@@ -95,10 +95,9 @@ public final class TraceeSet {
   }
 
   private Optional<Tracee> interruptThread(TaskThread thread) {
-    if (!ptrace.tryInterrupt(thread.threadId())) {
+    if (!context.tryInterrupt(thread)) {
       return Optional.empty();
     }
-    context.hooks().afterInterrupt(thread);
     var tracee = new Tracee(thread, context);
     tracees.putLast(thread.threadId(), tracee);
     if (waits.isBoosting()) {

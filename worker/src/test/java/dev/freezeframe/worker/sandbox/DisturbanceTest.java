@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -196,6 +197,10 @@ class DisturbanceTest {
     waitUntil(running.sandbox()::isDisturbed);
     waitUntil(() -> hasOnlyState(stopped, 't'));
     assertThat(hasOnlyState(running, 'S')).isTrue();
+    // The worker releases a call only after it has been told of the thaw.
+    var thawed = new CompletableFuture<Boolean>();
+    stopped.sandbox().awaitThaw(() -> thawed.complete(true));
+    waitUntil(thawed::isDone);
     stopped.sandbox().setCallHeld(false);
     waitUntil(() -> hasOnlyState(stopped, 'S'));
     assertConclusions();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
+import dev.freezeframe.worker.time.VirtualTime;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -18,10 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The watchdog spares a sandbox with an unconfirmed stop only if it cannot execute. */
 @ParameterizedClass
@@ -62,6 +66,32 @@ class SlowStopTest {
     if (fixture != null) {
       fixture.close();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @EnabledOnOs(architectures = "amd64")
+  void translatedCallThatWaitsForAFileServerDelaysNoStop(boolean returnsInStop) throws Exception {
+    TestTask task = launchFileServerTask("stat & exec sleep 600", "mounted");
+    task.stopSandbox();
+    Thread.sleep(VirtualTime.ACTIVATION_THRESHOLD.multipliedBy(2));
+    task.thawSandbox();
+    Files.createFile(task.directory().resolve("gate"));
+    task.waitUntilFileExists("heartbeat");
+    ProcessHandle server = ProcessHandle.of(task.listPids().get(1)).orElseThrow();
+
+    task.stopSandbox();
+
+    assertThat(task.sandbox().describeBlockedCalls()).singleElement().asString().contains("stat");
+    if (returnsInStop) {
+      server.destroyForcibly();
+      waitUntil(() -> task.sandbox().describeBlockedCalls().isEmpty());
+      assertThat(task.directory().resolve("returned")).doesNotExist();
+    }
+    task.thawSandbox();
+    server.destroyForcibly();
+    task.waitUntilFileExists("returned");
+    assertThat(task.sandbox().findDisturbance()).isEmpty();
   }
 
   @Test
@@ -214,6 +244,9 @@ class SlowStopTest {
     assertThat(listener.blockedCalls).singleElement().asString().endsWith("in execve");
     waitUntil(thawed::isDone);
     assertThat(task.exit()).isNotDone();
+    // Unlike a disk, a FUSE server can fail the call. The pending SIGSTOP has no effect.
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("was in system call 59, which a stop interrupts");
   }
 
   @Test
@@ -303,6 +336,10 @@ class SlowStopTest {
   }
 
   private TestTask launchTaskThatWaitsForFileServer(String operation) throws IOException {
+    return launchFileServerTask(operation, "heartbeat");
+  }
+
+  private TestTask launchFileServerTask(String arguments, String readyFileName) throws IOException {
     assumeTrue(
         kind.namespaces && isRoot() && Files.isWritable(Path.of("/dev/fuse")),
         "a private FUSE mount needs namespaces and root");
@@ -310,8 +347,9 @@ class SlowStopTest {
       Path file = Files.createTempFile("wait_for_file_server", ".py");
       file.toFile().deleteOnExit();
       Files.write(file, script.readAllBytes());
-      TestTask task = fixture.launchTask("python3 " + file + " " + operation);
-      waitUntil(() -> task.getHeartbeatCount() > 0 || task.exit().isDone());
+      TestTask task = fixture.launchTask("python3 " + file + " " + arguments);
+      waitUntil(
+          () -> Files.exists(task.directory().resolve(readyFileName)) || task.exit().isDone());
       assumeTrue(!task.exit().isDone(), "FUSE cannot be mounted");
       return task;
     }

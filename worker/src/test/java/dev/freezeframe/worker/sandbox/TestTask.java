@@ -62,6 +62,10 @@ public record TestTask(Sandbox sandbox, Path directory, CompletableFuture<Sandbo
     LauncherFixture.waitUntil(() -> thawed.isDone() || exit.isDone());
   }
 
+  public void waitUntilFileExists(String name) {
+    LauncherFixture.waitUntil(() -> Files.exists(directory.resolve(name)));
+  }
+
   public long getHeartbeatCount() {
     return directory.resolve("heartbeat").toFile().length();
   }

@@ -39,13 +39,17 @@ class ExecBesideStatTest {
         Thread.sleep(5);
         task.tryStopSandbox();
         Thread.sleep(5);
+        // The thread of a blocked call can sleep, but executes nothing.
+        boolean hasBlockedCall = !task.sandbox().describeBlockedCalls().isEmpty();
         assertThat(task.sandbox().listProcesses())
             .as("the processes in stop %d", index)
-            .noneMatch(process -> process.state() == 'S');
+            .noneMatch(process -> process.state() == 'S' && !hasBlockedCall);
         task.thawSandbox();
       }
       Files.createFile(task.directory().resolve("end"));
 
+      task.waitForExit();
+      assertThat(task.sandbox().findDisturbance()).isEmpty();
       assertThat(task.waitForOutput()).isEmpty();
     }
   }

@@ -2,15 +2,18 @@
 
 Once it has a pending signal, the child sleeps uninterruptibly. With the argument "exec", the child
 executes the file instead, and the server never answers its read. With "exec-in-thread", a second
-thread of the child does so. With "flush-in-last-thread", the child's main thread exits.
+thread of the child does so. With "flush-in-last-thread", the child's main thread exits. With
+"stat", the child calls stat once the file "gate" exists, and then creates the file "returned".
 """
 
+import contextlib
 import ctypes
 import os
 import signal
 import struct
 import sys
 import threading
+import time
 from pathlib import Path
 
 FUSE_GETATTR = 3
@@ -38,6 +41,14 @@ if os.fork() == 0:
     if sys.argv[1] == "exec-in-thread":
         threading.Thread(target=os.execv, args=("file", ["file"])).start()
         signal.pause()
+    if sys.argv[1] == "stat":
+        Path("mounted").touch()
+        while not os.access("gate", os.F_OK):
+            time.sleep(0.01)
+        with contextlib.suppress(OSError):
+            Path("file").stat()
+        Path("returned").touch()
+        signal.pause()
     if executes_file:
         os.execv("file", ["file"])
     descriptor = os.open("file", os.O_RDONLY)
@@ -47,9 +58,12 @@ if os.fork() == 0:
     os.close(descriptor)
     os._exit(0)
 
+blocked_opcode = FUSE_READ if executes_file else FUSE_FLUSH
+if sys.argv[1] == "stat":
+    blocked_opcode = FUSE_GETATTR
 while True:
     _, opcode, request_id = struct.unpack_from("IIQ", os.read(device, 1 << 17))
-    if opcode == (FUSE_READ if executes_file else FUSE_FLUSH):
+    if opcode == blocked_opcode:
         break
     reply = REPLIES.get(opcode, b"")
     error = 0 if reply else -ENOSYS
