@@ -10,6 +10,8 @@ import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.protocol.ClockUpdate;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.DesiredState;
@@ -24,7 +26,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -47,14 +48,13 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
     final Map<Run, RunChanges> runs = new LinkedHashMap<>();
 
     RunChanges getChanges(Run run) {
-      return runs.computeIfAbsent(
-          run, _ -> new RunChanges(run, task -> isUpstreamDelayed.test(run, task)));
+      return runs.computeIfAbsent(run, _ -> new RunChanges(run, clockDescriber));
     }
   }
 
   private final ClusterState cluster;
   private final Sessions sessions;
-  private final BiPredicate<Run, Integer> isUpstreamDelayed;
+  private final Consumer<Assignment.Builder> clockDescriber;
   private final CoalescedAction flush;
   private final CoalescedAction budgetRefill;
   private final SequencedMap<WorkerSession, PendingFrame> pendingFrames = new LinkedHashMap<>();
@@ -72,8 +72,8 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
       Sessions sessions,
       ControlThread thread,
       int pacedFramesPerInterval,
-      BiPredicate<Run, Integer> isUpstreamDelayed) {
-    this.isUpstreamDelayed = isUpstreamDelayed;
+      Consumer<Assignment.Builder> clockDescriber) {
+    this.clockDescriber = clockDescriber;
     this.cluster = cluster;
     this.sessions = sessions;
     this.frameBudget = pacedFramesPerInterval;
@@ -137,7 +137,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   }
 
   /** Sends the task's assignment again, if it has one. */
-  void sendAssignment(Run run, int task) {
+  private void sendAssignment(Run run, int task) {
     Placement.findPlacement(run.getTask(task))
         .ifPresent(
             current ->
@@ -177,6 +177,11 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   void sendTopology(WorkerSession session, Topology topology) {
     updatedSessions.add(session);
     getPendingFrame(session).desired.setTopology(topology);
+  }
+
+  void sendClockUpdate(WorkerSession session, ClockUpdate update) {
+    updatedSessions.add(session);
+    getPendingFrame(session).desired.addClocks(update);
   }
 
   private RunChanges getChanges(WorkerSession session, Run run) {

@@ -10,19 +10,26 @@ import dev.freezeframe.coordinator.scheduler.Scheduler;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.protocol.Assignment;
+import dev.freezeframe.protocol.ClockUpdate;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LeaderStarted;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.WorkerId;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Everything that a replica keeps only while it leads. None of it is replicated: the next leader
  * rebuilds it from replicated state and from what the workers report again.
  */
 final class Leader {
+  /** With the default timeouts, a round is as frequent as the renewal of a lease. */
+  private static final int CLOCK_ROUNDS_PER_FENCE_TIMEOUT = 15;
+
   final long term;
   final Proposals proposals;
   final Sessions sessions;
@@ -36,8 +43,8 @@ final class Leader {
 
   private final ClusterState cluster;
   private final TermThread thread;
-  private final DelayedReceivers delayedReceivers;
   private final PauseExpiry pauseExpiry;
+  private final RunClocks clocks;
 
   Leader(
       long term,
@@ -71,7 +78,7 @@ final class Leader {
             settings.maxTasksPerStep());
     var publisher =
         new DesiredStatePublisher(
-            cluster, sessions, thread, settings.pacedFramesPerInterval(), this::isUpstreamDelayed);
+            cluster, sessions, thread, settings.pacedFramesPerInterval(), this::describeClock);
     leases =
         new Leases(
             cluster,
@@ -81,13 +88,11 @@ final class Leader {
             settings.fenceTimeout(),
             ports::confirmLeadership,
             publisher::sendLease);
-    delayedReceivers =
-        new DelayedReceivers(
-            thread,
-            () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()),
-            scheduler::createView,
-            leases,
-            publisher::sendAssignment);
+    var clockPorts =
+        new ClockPorts(publisher, () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()));
+    var pacer =
+        new RoundPacer(thread, settings.fenceTimeout().dividedBy(CLOCK_ROUNDS_PER_FENCE_TIMEOUT));
+    clocks = new RunClocks(run -> new RunClock(run, thread, pacer, clockPorts));
     var topology =
         new TopologyPlanner(
             cluster,
@@ -103,7 +108,7 @@ final class Leader {
             thread,
             settings.minRelayedWorkerCount(),
             this::isAnswerMissing);
-    var reports = new ReportHandler(cluster, proposals, scheduler, leases, this::onEpochReport);
+    var reports = new ReportHandler(cluster, proposals, scheduler, this::onEpochReport);
 
     // Listeners queue their work in this order, so an epoch is sent before anything else is done.
     List.of(
@@ -116,14 +121,14 @@ final class Leader {
             scheduler,
             leases,
             topology,
-            delayedReceivers,
+            clocks,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
             new SuspensionExpiry(cluster, proposals, thread),
             new IdleRunExpiry(proposals, thread),
             new ManifestWaitExpiry(proposals, thread),
             pauseExpiry)
         .forEach(cluster::addListener);
-    List.of(publisher, leases, topology, scheduler, reports).forEach(sessions::addListener);
+    List.of(publisher, leases, topology, scheduler, reports, clocks).forEach(sessions::addListener);
     proposals.propose(LogRecord.newBuilder().setLeaderStarted(LeaderStarted.getDefaultInstance()));
   }
 
@@ -131,8 +136,8 @@ final class Leader {
     return leases.isReachable(worker);
   }
 
-  private boolean isUpstreamDelayed(Run run, int task) {
-    return delayedReceivers.isUpstreamDelayed(run, task);
+  private void describeClock(Assignment.Builder assignment) {
+    clocks.describeAttempt(assignment);
   }
 
   private boolean isAnswerMissing(Run run, WorkerId worker) {
@@ -168,5 +173,50 @@ final class Leader {
     proposals.abandonAll();
     waiters.abandonAll();
     unconfirmedRuns.abandonAll();
+  }
+
+  private final class ClockPorts implements RunClock.Ports {
+    private final DesiredStatePublisher publisher;
+    private final LongSupplier logTimeMs;
+
+    ClockPorts(DesiredStatePublisher publisher, LongSupplier logTimeMs) {
+      this.publisher = publisher;
+      this.logTimeMs = logTimeMs;
+    }
+
+    @Override
+    public boolean isLive(WorkerId worker) {
+      return cluster
+          .findWorker(worker)
+          .filter(state -> cluster.isLive(state.getRegistration().getIncarnation()))
+          .isPresent();
+    }
+
+    @Override
+    public void sendUpdate(WorkerId worker, ClockUpdate update) {
+      sessions
+          .findEstablished(worker)
+          .ifPresent(session -> publisher.sendClockUpdate(session, update));
+    }
+
+    @Override
+    public boolean haveAllRenewedSince(long nanos) {
+      return leases.haveAllRenewedSince(nanos);
+    }
+
+    @Override
+    public boolean isCommittedThrough(long nanos) {
+      return proposals.isCommittedThrough(nanos);
+    }
+
+    @Override
+    public boolean hasDelayedTask(Run run, BitSet tasks) {
+      return scheduler.hasDelayedTask(run, tasks);
+    }
+
+    @Override
+    public long getLogTimeMs() {
+      return logTimeMs.getAsLong();
+    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.control;
 
-import dev.freezeframe.coordinator.membership.Leases;
 import dev.freezeframe.coordinator.membership.SessionListener;
 import dev.freezeframe.coordinator.membership.WorkerSession;
 import dev.freezeframe.coordinator.scheduler.Scheduler;
@@ -29,19 +28,16 @@ final class ReportHandler implements SessionListener {
   private final ClusterState cluster;
   private final Proposals proposals;
   private final Scheduler scheduler;
-  private final Leases leases;
   private final BiConsumer<Run, EpochReport> epochReports;
 
   ReportHandler(
       ClusterState cluster,
       Proposals proposals,
       Scheduler scheduler,
-      Leases leases,
       BiConsumer<Run, EpochReport> epochReports) {
     this.cluster = cluster;
     this.proposals = proposals;
     this.scheduler = scheduler;
-    this.leases = leases;
     this.epochReports = epochReports;
   }
 
@@ -72,10 +68,7 @@ final class ReportHandler implements SessionListener {
     for (AttemptFinished finished : report.getFinishedList()) {
       findRun(session, finished.getAttempt(), Assignment.Disposition.EXECUTE)
           .filter(run -> run.getHeader().getEpoch() == finished.getEpoch())
-          .ifPresent(
-              run ->
-                  scheduler.onFinished(
-                      run, ReceiverTimeouts.reviseResult(run, finished, leases::isReachable)));
+          .ifPresent(run -> scheduler.onFinished(run, finished));
     }
     for (AttemptId attempt : report.getReapedList()) {
       findRun(session, attempt, Assignment.Disposition.REAP)

@@ -25,7 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 
 /**
  * The parts of one run that one worker has to be told about. Their values are read when sending.
@@ -35,13 +35,13 @@ final class RunChanges {
   private static final int MAX_CONSECUTIVE_DISTURBED_ATTEMPTS = 3;
 
   private final Run run;
-  private final IntPredicate isUpstreamDelayed;
+  private final Consumer<Assignment.Builder> clockDescriber;
   private final Set<AttemptId> attempts = new LinkedHashSet<>();
   private final Set<ChannelEnds> channels = new LinkedHashSet<>();
   private final Set<ChannelEnds> restartedChannels = new LinkedHashSet<>();
 
-  RunChanges(Run run, IntPredicate isUpstreamDelayed) {
-    this.isUpstreamDelayed = isUpstreamDelayed;
+  RunChanges(Run run, Consumer<Assignment.Builder> clockDescriber) {
+    this.clockDescriber = clockDescriber;
     this.run = run;
   }
 
@@ -131,8 +131,6 @@ final class RunChanges {
             .setAwaitsProducers(state.getUncommittedInputsCount() > 0)
             .setSuspended(state.getSuspended())
             .setUpstreamRerunCount(state.getUpstreamRerunCount())
-            .setUpstreamDelayed(isUpstreamDelayed.test(attempt.getTask()))
-            .setRunHasChannels(run.getGraph().hasChannels())
             .setTaskName(plan.getName())
             .setFollowsDisturbed(disturbedCount > 0)
             .setWasEverDisturbed(run.getTask(attempt.getTask()).getExtraRetries() > 0)
@@ -150,6 +148,7 @@ final class RunChanges {
     if (plan.hasTimeoutMs()) {
       assignment.setTimeoutMs(plan.getTimeoutMs());
     }
+    clockDescriber.accept(assignment);
     return assignment.build();
   }
 

@@ -151,9 +151,9 @@ public final class Leases implements SessionListener, StateListener {
     return isSilent(worker) && (!mayBeReconnecting(worker) || earlyDisconnections.contains(worker));
   }
 
-  /** Returns whether any worker that has not been fenced is silent. */
-  public boolean hasSilentWorker() {
-    return renewalNanos.keySet().stream().anyMatch(this::isSilent);
+  /** Returns whether every worker that has not been fenced has asked for a renewal since then. */
+  public boolean haveAllRenewedSince(long nanos) {
+    return renewalNanos.isEmpty() || renewalNanos.firstEntry().getValue() - nanos >= 0;
   }
 
   public Set<WorkerId> getReachableWorkers() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -75,8 +76,8 @@ final class RunSchedule {
   /** Polling attempts that have given back their CPU slots. */
   private final BitSet yieldingTasks = new BitSet();
 
-  /** See {@link SchedulingView#awaitsHeldSender}. */
-  private final BitSet heldReceivers = new BitSet();
+  /** The {@link #enqueuedTasks} that have had an attempt before. */
+  private final BitSet enqueuedReruns = new BitSet();
 
   /** Ready tasks that are to fail instead of being placed. */
   private final Map<Integer, TaskAbandoned> abandonments = new LinkedHashMap<>();
@@ -207,6 +208,7 @@ final class RunSchedule {
 
   private void enqueueTask(int task) {
     enqueuedTasks.set(task);
+    enqueuedReruns.set(task, run.getTask(task).getEarlierCount() > 0);
     Optional<TaskAbandoned> abandonment = RetryPlacement.findAbandonment(run, task);
     if (abandonment.isPresent()) {
       abandonments.put(task, abandonment.get());
@@ -236,6 +238,7 @@ final class RunSchedule {
       return;
     }
     enqueuedTasks.clear(task);
+    enqueuedReruns.clear(task);
     abandonments.remove(task);
     ReadyQueue queue = queues.get(getRequirements(task));
     if (queue != null && queue.removeTask(task) && queue.isEmpty()) {
@@ -284,7 +287,6 @@ final class RunSchedule {
       shortTasks.setAssigned(task, false);
       retries.onReleased(run, task);
       yieldingTasks.clear(task);
-      heldReceivers.clear(task);
       activities.set(task, ActivityReport.Activity.FETCHING_INPUTS);
     }
   }
@@ -323,7 +325,6 @@ final class RunSchedule {
 
   void setActivity(int task, ActivityReport report) {
     activities.set(task, report.getActivity());
-    heldReceivers.set(task, report.getAwaitsHeldSender());
     yieldingTasks.clear(task);
     synchronizeTask(task);
   }
@@ -489,6 +490,35 @@ final class RunSchedule {
     };
   }
 
+  /**
+   * Returns whether one of {@code tasks} waits to run again, or matches no worker. A wait for
+   * resources does not count if it may end only with a timeout.
+   *
+   * @param receiversHoldMemory whether a waiting receiver of any run has reserved memory
+   */
+  boolean hasDelayedTask(BitSet tasks, BooleanSupplier receiversHoldMemory) {
+    return unreapedTasks.intersects(tasks)
+        || (enqueuedReruns.intersects(tasks) && !mayNeedTimeout(receiversHoldMemory))
+        || queues.values().stream()
+            .filter(queue -> !workers.hasMatchingWorker(queue.requirements))
+            .anyMatch(queue -> queue.getTasks().anyMatch(tasks::get));
+  }
+
+  /** Returns whether all attempts wait for messages, and receivers hold what ready tasks need. */
+  private boolean mayNeedTimeout(BooleanSupplier receiversHoldMemory) {
+    return reservations.keySet().stream().allMatch(this::isWaitingReceiver)
+        && (queues.keySet().stream().anyMatch(needed -> isPoolFull(needed) || hasPoolHolder(needed))
+            || (queues.keySet().stream().anyMatch(needed -> needed.getMemoryBytes() > 0)
+                && receiversHoldMemory.getAsBoolean()));
+  }
+
+  /** A cycle may need more slots than a pool that is not full has left. */
+  private boolean hasPoolHolder(Requirements needed) {
+    return needed.hasPool()
+        && reservations.keySet().stream()
+            .anyMatch(task -> getRequirements(task).getPool().equals(needed.getPool()));
+  }
+
   SchedulingView createView(Map<WorkerId, List<WorkerId>> unreachablePeers) {
     Map<Requirements, SchedulingView.BlockingReason> blockingReasons = new HashMap<>();
     queues.forEach(
@@ -502,7 +532,6 @@ final class RunSchedule {
         activities.takeSnapshot(),
         Collections.unmodifiableMap(blockingReasons),
         deferral.getDeferredTasks(),
-        ((BitSet) heldReceivers.clone())::get,
         unreachablePeers,
         workers.listWorkersLowOnDiskSpace());
   }

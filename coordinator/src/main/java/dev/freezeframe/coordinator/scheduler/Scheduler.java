@@ -380,6 +380,19 @@ public final class Scheduler implements StateListener, SessionListener {
         : SchedulingView.EMPTY;
   }
 
+  /** See {@link RunSchedule#hasDelayedTask}. */
+  public boolean hasDelayedTask(Run run, BitSet tasks) {
+    RunSchedule schedule = schedules.get(run);
+    return schedule != null && schedule.hasDelayedTask(tasks, this::doReceiversHoldMemory);
+  }
+
+  private boolean doReceiversHoldMemory() {
+    return schedules.values().stream()
+        .filter(schedule -> schedule.getRun().getGraph().hasChannels())
+        .flatMap(RunSchedule::getWaitingReceivers)
+        .anyMatch(receiver -> receiver.getMemoryBytes() > 0);
+  }
+
   /** See {@link #MAX_FRAME_BACKLOG}. */
   public void setFrameBacklog(int frameCount) {
     boolean hadFrameBacklog = hasFrameBacklog;

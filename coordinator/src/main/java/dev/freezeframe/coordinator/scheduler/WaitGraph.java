@@ -5,7 +5,6 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.Digraph;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -40,13 +39,6 @@ final class WaitGraph {
   /** Returns an ID that two tasks share if each of them may wait for the other. */
   int getComponent(int task) {
     return getComponents()[task];
-  }
-
-  boolean isOnCycle(int task) {
-    return IntStream.concat(
-            Arrays.stream(run.getGraph().getDependents(task)),
-            run.getGraph().getTask(task).getReceiversList().stream().mapToInt(Integer::intValue))
-        .anyMatch(successor -> getComponent(successor) == getComponent(task));
   }
 
   /**

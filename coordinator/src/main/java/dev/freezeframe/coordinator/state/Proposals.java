@@ -146,6 +146,11 @@ public final class Proposals {
     return batch.results();
   }
 
+  /** Returns whether every batch that was proposed before {@code nanos} is committed. */
+  public boolean isCommittedThrough(long nanos) {
+    return inFlight.isEmpty() || inFlight.element().proposedNanos() - nanos >= 0;
+  }
+
   /** Returns how long the batch that is being applied took to commit. */
   public Duration getCommitLatency() {
     return commitLatency;

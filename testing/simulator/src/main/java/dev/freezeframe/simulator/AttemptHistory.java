@@ -25,15 +25,6 @@ final class AttemptHistory {
 
   final Set<Integer> closedReceivers = new HashSet<>();
 
-  /** The senders from which nothing has been received since a poll found nothing. */
-  final Set<Integer> silentSenders = new HashSet<>();
-
-  /** By sender, the first of the successive polls at which it could not be reached. */
-  final Map<Integer, Long> unreachableSinceNanos = new HashMap<>();
-
-  /** The {@link #silentSenders} that were unreachable for long. They rule out a success. */
-  final Set<Integer> abandonedSenders = new HashSet<>();
-
   /** The attempts whose artifacts, messages or end of stream this one has consumed. */
   final Set<AttemptId> consumedAttempts = new LinkedHashSet<>();
 
@@ -60,9 +51,6 @@ final class AttemptHistory {
 
   final Map<String, String> writtenFiles = new HashMap<>();
 
-  /** Whether its endpoint had an unconfirmed timeout when the task ended. */
-  boolean hasUnconfirmedTimeout;
-
   int sourceUpdateCount;
   boolean succeeded;
 
@@ -74,13 +62,6 @@ final class AttemptHistory {
 
   List<SentMessage> getSentMessages(int receiver) {
     return sentMessages.computeIfAbsent(receiver, _ -> new ArrayList<>());
-  }
-
-  /** Records a message of {@code sender}, or the end of the stream. */
-  void recordContact(int sender) {
-    silentSenders.remove(sender);
-    unreachableSinceNanos.remove(sender);
-    abandonedSenders.remove(sender);
   }
 
   int getReceivedCount(int sender) {

@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.attempt.CopyBudget;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -30,6 +31,7 @@ final class CheckedEndpoint implements TaskEndpoint {
   public void openGate(Gate gate) {
     enterEpoch(gate.epoch());
     attempt.history.executionEpoch = gate.epoch();
+    attempt.timeouts.onGateOpened(gate.stepping());
     attempt.endpoint.openGate(gate);
   }
 
@@ -62,6 +64,7 @@ final class CheckedEndpoint implements TaskEndpoint {
 
   @Override
   public void closeGate() {
+    attempt.timeouts.onGateClosed();
     attempt.endpoint.closeGate();
   }
 
@@ -81,23 +84,38 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
-  public void setUpstreamDelayed(boolean delayed) {
-    attempt.endpoint.setUpstreamDelayed(delayed);
+  public long getUnconfirmedWaitNanos() {
+    return attempt.endpoint.getUnconfirmedWaitNanos();
   }
 
   @Override
-  public long getFrozenSenderNanos() {
-    return attempt.endpoint.getFrozenSenderNanos();
+  public void startClock(Duration roundInterval, boolean holdsWhenAhead) {
+    attempt.endpoint.startClock(roundInterval, holdsWhenAhead);
   }
 
   @Override
-  public boolean awaitsHeldSender() {
-    return attempt.endpoint.awaitsHeldSender();
+  public void beginClockRound() {
+    attempt.endpoint.beginClockRound();
   }
 
   @Override
-  public void setCommitOverdue(boolean overdue) {
-    attempt.endpoint.setCommitOverdue(overdue);
+  public void endClockRound(long maxCreditNanos) {
+    attempt.endpoint.endClockRound(maxCreditNanos);
+  }
+
+  @Override
+  public void checkClock() {
+    attempt.endpoint.checkClock();
+  }
+
+  @Override
+  public boolean probeWorkers(long startNanos, boolean needsPeer) {
+    return attempt.endpoint.probeWorkers(startNanos, needsPeer);
+  }
+
+  @Override
+  public boolean isStoppedByDebugger() {
+    return attempt.endpoint.isStoppedByDebugger();
   }
 
   @Override
@@ -108,21 +126,6 @@ final class CheckedEndpoint implements TaskEndpoint {
   @Override
   public boolean hasSenderClosedBeforeCommit() {
     return attempt.endpoint.hasSenderClosedBeforeCommit();
-  }
-
-  @Override
-  public void setTransferring(boolean transferring) {
-    attempt.endpoint.setTransferring(transferring);
-  }
-
-  @Override
-  public boolean hasSilentPeer() {
-    return attempt.endpoint.hasSilentPeer();
-  }
-
-  @Override
-  public boolean hasUnconfirmedTimeout() {
-    return attempt.endpoint.hasUnconfirmedTimeout();
   }
 
   @Override

@@ -14,14 +14,10 @@ import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.worker.channel.endpoint.Reply;
 import dev.freezeframe.worker.channel.endpoint.Request;
-import java.time.Duration;
 import java.util.List;
 
 /** Records each call of the task API when it takes effect, and checks deliveries and cuts. */
 final class MessageChecker {
-  /** How long a receiver may take to notice that a sender is unreachable. */
-  private static final Duration MAX_DETECTION_TIME = Duration.ofSeconds(2);
-
   private final Simulation simulation;
 
   MessageChecker(Simulation simulation) {
@@ -50,10 +46,11 @@ final class MessageChecker {
       batch.messages().forEach(message -> checkDelivery(attempt, message));
     } else if (reply == Reply.Status.END_OF_STREAM && simulation.state.isCurrent(attempt.id)) {
       checkEndOfStream(attempt);
-    } else if (reply == Reply.Status.TIMEOUT
-        && request instanceof Request.Receive receive
-        && receive.timeoutNanos().orElseThrow() == 0) {
-      recordEmptyPoll(attempt);
+    }
+    if (reply == Reply.Status.TIMEOUT && request instanceof Request.Receive receive) {
+      attempt.timeouts.checkTimeout(receive);
+    } else {
+      attempt.timeouts.onOtherReply(reply);
     }
     simulation.checker.checkConsumedAttempts(attempt);
   }
@@ -111,28 +108,6 @@ final class MessageChecker {
             .containsKey(new Epoch(header.getEpoch()));
   }
 
-  private void recordEmptyPoll(SimulatedAttempt receiver) {
-    String run = receiver.id.getRun();
-    AttemptHistory history = receiver.history;
-    long nowNanos = simulation.events.getNanoTime();
-    for (int senderTask : simulation.state.getGraph(run).getSenders(receiver.id.getTask())) {
-      history.silentSenders.add(senderTask);
-      boolean isUnreachable =
-          simulation
-              .checker
-              .findAttempt(simulation.state.getCurrentAttempt(run, senderTask))
-              .filter(sender -> sender.task.isExecuting() && !receiver.canConnectTo(sender))
-              .filter(sender -> !sender.history.closedReceivers.contains(receiver.id.getTask()))
-              .isPresent();
-      if (!isUnreachable) {
-        history.unreachableSinceNanos.remove(senderTask);
-      } else if (nowNanos - history.unreachableSinceNanos.computeIfAbsent(senderTask, _ -> nowNanos)
-          > MAX_DETECTION_TIME.toNanos()) {
-        history.abandonedSenders.add(senderTask);
-      }
-    }
-  }
-
   private void checkDelivery(SimulatedAttempt receiver, Reply.Message message) {
     simulation.countEvent("messages delivered");
     AttemptId sender =
@@ -140,7 +115,6 @@ final class MessageChecker {
             receiver.id.getRun(), Workload.getTaskIndex(message.sender()), message.senderAttempt());
     List<AttemptHistory.SentMessage> sent =
         simulation.checker.getHistory(sender).getSentMessages(receiver.id.getTask());
-    receiver.history.recordContact(sender.getTask());
     int sequence = receiver.history.receivedCounts.merge(sender.getTask(), 1, Integer::sum);
     Property.P4_EXACTLY_ONCE.check(
         message.sequence() == sequence
@@ -164,10 +138,8 @@ final class MessageChecker {
     for (int senderTask : simulation.state.getGraph(receiver.id.getRun()).getSenders(task)) {
       AttemptId sender = simulation.state.getCurrentAttempt(receiver.id.getRun(), senderTask);
       AttemptHistory history = simulation.checker.getHistory(sender);
-      receiver.history.recordContact(senderTask);
       Property.P4_EXACTLY_ONCE.check(
-          ((history.succeeded && !history.hasUnconfirmedTimeout)
-                  || history.closedReceivers.contains(task))
+          (history.succeeded || history.closedReceivers.contains(task))
               && history.getSentMessages(task).size()
                   == receiver.history.getReceivedCount(senderTask),
           () ->

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -35,13 +36,16 @@ final class SimulatedAttempt implements TaskExecution {
   final Endpoint endpoint;
   final AttemptHistory history = new AttemptHistory();
   final SimulatedTask task;
+  final TimeoutChecker timeouts;
   boolean isReplicationBlocked;
+  int heldCallCount;
 
   private final Simulation simulation;
   private final SimulatedWorker worker;
   private final Listener listener;
   private final Map<Integer, ByteString> sealedLogs = new HashMap<>();
   private EndpointState finalState = EndpointState.getDefaultInstance();
+  private final long creationNanos;
   private long thawCount;
   private boolean commandStarted;
   private boolean destroyed;
@@ -54,6 +58,8 @@ final class SimulatedAttempt implements TaskExecution {
     this.listener = listener;
     id = endpoint.getAttempt();
     task = new SimulatedTask(simulation, worker.getProcess(), this);
+    timeouts = new TimeoutChecker(simulation, this);
+    creationNanos = simulation.events.getNanoTime();
   }
 
   @Override
@@ -129,6 +135,14 @@ final class SimulatedAttempt implements TaskExecution {
     simulation.checker.checkProcesses(id.getRun());
   }
 
+  @Override
+  public void setCallHeld(boolean held) {
+    if (held) {
+      heldCallCount++;
+      task.onCallHeld();
+    }
+  }
+
   /** Continues the task as a SIGCONT from outside the worker does. */
   void continueExternally() {
     history.continuedExternally = true;
@@ -144,9 +158,8 @@ final class SimulatedAttempt implements TaskExecution {
   void terminate(Termination.Cause cause) {
     if (task.kill()) {
       simulation.events.writeTrace(this, "terminates with", cause);
-      history.succeeded = cause == Termination.Cause.SUCCESS && history.abandonedSenders.isEmpty();
+      history.succeeded = cause == Termination.Cause.SUCCESS;
       history.isLost = cause == Termination.Cause.LOST;
-      history.hasUnconfirmedTimeout = endpoint.hasUnconfirmedTimeout();
       scheduleIo(
           () -> {
             sealLogs();
@@ -204,7 +217,17 @@ final class SimulatedAttempt implements TaskExecution {
             });
   }
 
-  boolean canConnectTo(SimulatedAttempt other) {
+  /** Returns since when {@code sender} has existed and been cut off from this attempt. */
+  OptionalLong findOutageStartNanos(SimulatedAttempt sender) {
+    return simulation
+        .network
+        .findOutageStartNanos(worker.getProcess(), sender.worker.getProcess())
+        .stream()
+        .map(startNanos -> Math.max(startNanos, sender.creationNanos))
+        .findAny();
+  }
+
+  private boolean canConnectTo(SimulatedAttempt other) {
     return simulation.network.canConnect(worker.getProcess(), other.worker.getProcess());
   }
 

@@ -2,10 +2,12 @@ package dev.freezeframe.simulator;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -21,8 +23,12 @@ final class SimulatedNetwork {
   private final EventQueue events;
   private final Set<Direction> blockedDirections = new HashSet<>();
   private final Map<Direction, List<Runnable>> heldFrames = new LinkedHashMap<>();
+  private final Map<Direction, Long> outageStartNanos = new HashMap<>();
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private double faultProbability;
+
+  /** When the last frame that has an extra delay arrives, by direction. */
+  private final Map<Direction, Long> lastArrivalNanos = new HashMap<>();
 
   SimulatedNetwork(EventQueue events) {
     this.events = events;
@@ -36,17 +42,20 @@ final class SimulatedNetwork {
   void blockFrames(String from, String to) {
     events.writeTrace(from, "cannot reach", to);
     blockedDirections.add(new Direction(from, to));
+    outageStartNanos.putIfAbsent(new Direction(from, to), events.getNanoTime());
   }
 
   /** Delays every frame in one direction until {@link #removeFaults}. */
   void holdFrames(String from, String to) {
     heldFrames.putIfAbsent(new Direction(from, to), new ArrayList<>());
+    outageStartNanos.putIfAbsent(new Direction(from, to), events.getNanoTime());
   }
 
   /** Ends every partition and delivers the held frames. */
   void removeFaults() {
     events.writeTrace("network", "heals", "");
     blockedDirections.clear();
+    outageStartNanos.clear();
     heldFrames.values().forEach(frames -> frames.forEach(Runnable::run));
     heldFrames.clear();
   }
@@ -62,11 +71,26 @@ final class SimulatedNetwork {
       return false;
     }
     do {
-      events.schedule(
-          events.drawBoolean(faultProbability) ? events.drawDuration(MAX_EXTRA_DELAY_MS) : LATENCY,
-          delivery);
+      Duration delay = LATENCY;
+      if (events.drawBoolean(faultProbability)) {
+        delay = events.drawDuration(MAX_EXTRA_DELAY_MS);
+        lastArrivalNanos.merge(
+            new Direction(from.getNodeId(), to.getNodeId()),
+            events.getNanoTime() + delay.toNanos(),
+            Math::max);
+      }
+      events.schedule(delay, delivery);
     } while (events.drawBoolean(faultProbability));
     return true;
+  }
+
+  /** Returns since when no frame of {@code sender} has been able to reach {@code receiver}. */
+  OptionalLong findOutageStartNanos(SimulatedProcess receiver, SimulatedProcess sender) {
+    Direction direction = new Direction(sender.getNodeId(), receiver.getNodeId());
+    Long startNanos = outageStartNanos.get(direction);
+    return startNanos == null || sender.findOutageStartNanos().isPresent()
+        ? sender.findOutageStartNanos()
+        : OptionalLong.of(Math.max(startNanos, lastArrivalNanos.getOrDefault(direction, 0L)));
   }
 
   boolean canConnect(SimulatedProcess client, SimulatedProcess server) {

@@ -3,6 +3,7 @@ package dev.freezeframe.simulator;
 import dev.freezeframe.protocol.ControlThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 
 /**
@@ -20,6 +21,7 @@ final class SimulatedProcess implements ControlThread {
   private final Queue<Runnable> actions = new ArrayDeque<>();
   private boolean alive = true;
   private long stallEndNanos;
+  private long outageStartNanos;
 
   SimulatedProcess(EventQueue events, String nodeId) {
     this.events = events;
@@ -60,12 +62,24 @@ final class SimulatedProcess implements ControlThread {
   /** Runs no action for {@code duration}, as under SIGSTOP. The clock continues. */
   void stall(Duration duration) {
     events.writeTrace(nodeId, "stalls for", duration);
+    beginOutage();
     stallEndNanos = Math.max(stallEndNanos, events.getNanoTime() + duration.toNanos());
   }
 
   void kill() {
     events.writeTrace(nodeId, "crashes", "");
+    beginOutage();
     alive = false;
+  }
+
+  private void beginOutage() {
+    if (isResponsive()) {
+      outageStartNanos = events.getNanoTime();
+    }
+  }
+
+  OptionalLong findOutageStartNanos() {
+    return isResponsive() ? OptionalLong.empty() : OptionalLong.of(outageStartNanos);
   }
 
   boolean isAlive() {

@@ -77,6 +77,11 @@ final class SimulatedTask implements TaskConnection {
     return state == State.STOPPED;
   }
 
+  /** A held call stops the task's clocks, which is a stop like any other. */
+  void onCallHeld() {
+    disturbed |= timerArmed;
+  }
+
   void resume() {
     if (state == State.STOPPED) {
       enterState(State.EXECUTING);
@@ -165,6 +170,7 @@ final class SimulatedTask implements TaskConnection {
     worker.execute(
         () -> {
           simulation.events.writeTrace(attempt, "calls", request);
+          attempt.timeouts.onCallStarted();
           attempt.endpoint.handleRequest(this, request);
         });
   }

@@ -157,10 +157,6 @@ final class TransitionChecker {
     Property.P6_SUPERSEDED_OUTPUTS.check(
         !forcedAttempts.remove(attempt) || record.hasAttemptFinished(),
         () -> Identifiers.toBundleId(attempt) + " did not execute after --rerun-consumers");
-    Property.P4_EXACTLY_ONCE.check(
-        !record.hasAttemptFinished()
-            || simulation.checker.getHistory(attempt).abandonedSenders.isEmpty(),
-        () -> Identifiers.toBundleId(attempt) + " has succeeded without an unreachable sender");
     if (result.getSkipped()) {
       // The outputs of an earlier build are among the run's sources.
       Property.P5_DURABLE_ARTIFACTS.check(
@@ -320,17 +316,11 @@ final class TransitionChecker {
     } else if (record.hasArtifactsLost()) {
       affected.set(record.getArtifactsLost().getTask());
     } else if (record.hasAttemptFinished()
-        && mayBeRejected(simulation.checker.getHistory(record.getAttemptFinished().getAttempt()))) {
+        && !simulation.checker.getHistory(record.getAttemptFinished().getAttempt()).succeeded) {
       affected.set(record.getAttemptFinished().getAttempt().getTask());
     }
     addDownstreamTasks(affected, before, /* includesReceivers= */ true);
     return affected;
-  }
-
-  /** A poller cannot always tell whether a silent sender was held. */
-  private static boolean mayBeRejected(AttemptHistory history) {
-    return !history.succeeded
-        || (history.hasUnconfirmedTimeout && !history.silentSenders.isEmpty());
   }
 
   private static void addDownstreamTasks(BitSet tasks, RunSnapshot run, boolean includesReceivers) {

@@ -5,11 +5,8 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.TaskState;
-import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** A restart delays a sender that is on a cycle with its receiver. */
@@ -17,7 +14,6 @@ final class CycleRestartTest {
   private final Scenario scenario = new Scenario();
 
   @Test
-  @KnownIssue("restart-on-cycle-behind-pool-expires-receive")
   void receiverOnACycleOutlastsTheWaitOfARestartedSenderForItsPool() {
     scenario.poolDepths.put("pool", 1);
     scenario
@@ -26,7 +22,7 @@ final class CycleRestartTest {
         .setPriority(1000)
         .getRequirementsBuilder()
         .setPool("pool");
-    scenario.addTask(CONNECT, createReceive(Duration.ofSeconds(3))).addReceivers(0);
+    scenario.addTask(CONNECT, Scenario.receiveWithin(Duration.ofSeconds(3))).addReceivers(0);
     scenario.addTask(computeFor(20)).getRequirementsBuilder().setPool("pool");
     scenario.startRun();
     assertReceiverGetsTheMessage(1);
@@ -44,9 +40,5 @@ final class CycleRestartTest {
     assertThat(scenario.getTask(receiver).getCurrent().getResult().getEndpoint().getInboundList())
         .as("the channels of attempt %d", scenario.getTask(receiver).getCurrent().getNumber())
         .anyMatch(inbound -> inbound.getReceivedCount() == 1);
-  }
-
-  private static Instruction createReceive(Duration timeout) {
-    return new Instruction.Call(new Request.Receive(1, OptionalLong.of(timeout.toNanos())));
   }
 }

@@ -22,6 +22,7 @@ final class RandomScenarioTest {
             "run states entered: FROZEN",
             "run states entered: STEPPING",
             "channels with messages in flight in a cut",
+            "timeouts expired",
             "requests refused as STALE_EPOCH",
             "inputs read before they were saved",
             "attempts superseded by WORKER_FENCED",

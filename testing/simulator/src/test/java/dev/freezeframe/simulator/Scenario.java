@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -52,7 +53,7 @@ final class Scenario {
     simulation.runFor(Duration.ofSeconds(1));
   }
 
-  private Scenario(Simulation simulation) {
+  Scenario(Simulation simulation) {
     this.simulation = simulation;
   }
 
@@ -67,6 +68,10 @@ final class Scenario {
 
   static Instruction computeFor(int seconds) {
     return new Instruction.Compute(Duration.ofSeconds(seconds));
+  }
+
+  static Instruction receiveWithin(Duration timeout) {
+    return new Instruction.Call(new Request.Receive(1, OptionalLong.of(timeout.toNanos())));
   }
 
   static Instruction sendTo(int receiver) {

@@ -6,7 +6,6 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.TaskState;
@@ -226,7 +225,7 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  void pollerThatGivesUpInAPartitionRunsAgainOnce() {
+  void pollerOutlastsAPartition() {
     scenario.addTask(CONNECT, computeFor(2), sendTo(1), computeFor(30)).addReceivers(1);
     scenario.addTask(
         Stream.concat(
@@ -243,16 +242,17 @@ final class UpstreamRerunTest {
             worker -> scenario.simulation.network.holdFrames(senderWorker.getId(), worker.getId()));
     scenario.simulation.runFor(Duration.ofSeconds(15));
 
-    assertThat(scenario.finishRun()).containsExactly(1, 2);
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
     assertReceiverGetsTheMessage(1);
   }
 
+  /** Without the restart, the relay sends after 11 s. */
   @Test
-  void receiverOfAnEarlyRelayIsHeldWithIt() {
+  void receiverOfAnEarlyRelayKeepsItsDistanceToIt() {
     scenario.addTask(CONNECT, computeFor(30)).addReceivers(2);
     scenario.addTask(computeFor(10));
     scenario.addTask(CONNECT, receiveWithin(1), sendTo(3)).addDependencies(1).addReceivers(3);
-    scenario.addTask(CONNECT, receiveWithin(5));
+    scenario.addTask(CONNECT, receiveWithin(13));
 
     restartFirstTaskAfter(13);
 
@@ -416,7 +416,7 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  void pollerThatGivesUpOnOneSenderRunsAgainDespiteAMessageOfAnother() {
+  void pollerOutlastsThePartitionOfOneSenderDespiteAMessageOfAnother() {
     scenario.addTask(CONNECT, computeFor(2), sendTo(2), computeFor(30)).addReceivers(2);
     scenario.addTask(CONNECT, computeFor(8), sendTo(2), computeFor(30)).addReceivers(2);
     scenario.addTask(
@@ -431,12 +431,12 @@ final class UpstreamRerunTest {
         scenario.getWorkerOf(0).getId(), scenario.getWorkerOf(2).getId());
     scenario.simulation.runFor(Duration.ofSeconds(11));
 
-    assertThat(scenario.finishRun()).containsExactly(1, 1, 2);
+    assertThat(scenario.finishRun()).containsExactly(1, 1, 1);
+    assertThat(scenario.getAttempt(2).history.getReceivedCount(0)).isOne();
   }
 
   @Test
-  @KnownIssue("poller-gives-up-and-later-receives")
-  void pollerThatGivesUpInAPartitionRunsAgainAlthoughItLaterDrains() {
+  void pollerDoesNotGiveUpInAPartitionBeforeItDrains() {
     scenario.addTask(CONNECT, computeFor(2), sendTo(1), computeFor(10)).addReceivers(1);
     scenario.addTask(
         Stream.of(
@@ -452,7 +452,11 @@ final class UpstreamRerunTest {
         scenario.getWorkerOf(0).getId(), scenario.getWorkerOf(1).getId());
     scenario.simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(scenario.finishRun()).containsExactly(1, 2);
+    assertThat(scenario.finishRun()).containsExactly(1, 1);
+    assertReceiverGetsTheMessage(1);
+    // Without the partition, the polls at 0, 1 and perhaps 2 s find nothing.
+    assertThat(scenario.getAttempt(1).timeouts.getExpiredCountAtLastMessage())
+        .isLessThanOrEqualTo(3);
   }
 
   @Test
@@ -495,7 +499,6 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  @KnownIssue("stalled-input-holder-expires-receive-timeout")
   void shortReceiveOutlastsAFetchThatWaitsForASilentWorker() {
     assertReceiverOutlastsAStalledFetch(1);
   }
@@ -554,7 +557,6 @@ final class UpstreamRerunTest {
   }
 
   @Test
-  @KnownIssue("stalled-input-holder-expires-receive-timeout")
   void shortReceiveOutlastsASaveOnAWorkerThatReachesOnlyTheLeader() {
     assertReceiverOutlastsAPartitionedSave(3300, Duration.ofSeconds(3));
   }
@@ -582,11 +584,11 @@ final class UpstreamRerunTest {
     assertReceiverGetsTheMessage(2);
   }
 
-  /** The hold would disturb a receiver that reads a clock, whose rerun would repeat the hold. */
+  /** The hold disturbs a receiver, whose rerun repeats the wait. */
   @Test
-  void rerunThatWaitsForItsPoolDoesNotHoldAReceiverOnItsCycle() {
+  void rerunThatWaitsForItsPoolRestartsItsCycleAtMostOnce() {
     scenario.poolDepths.put("pool", 1);
-    scenario.addTask(CONNECT, sendTo(1), DRAIN).addReceivers(1);
+    scenario.addTask(CONNECT, new Instruction.ArmTimer(), sendTo(1), DRAIN).addReceivers(1);
     scenario.addTask(CONNECT, receiveWithin(10));
     scenario.addTask(computeFor(4)).addDependencies(1).getRequirementsBuilder().setPool("pool");
     scenario.addTask(computeFor(4)).addDependencies(1).getRequirementsBuilder().setPool("pool");
@@ -595,9 +597,8 @@ final class UpstreamRerunTest {
     scenario.finishRun();
 
     scenario.executeCommand(Commands.createRestart(0));
-    scenario.simulation.runFor(Duration.ofSeconds(6));
 
-    assertThat(scenario.getAttempt(0).endpoint.getFrozenSenderNanos()).isZero();
+    assertThat(scenario.finishRun()).allMatch(number -> number <= 3);
   }
 
   @Test
@@ -611,7 +612,7 @@ final class UpstreamRerunTest {
     scenario.simulation.getWorker("worker-3").getProcess().stall(Scenario.BEYOND_FENCE_TIMEOUT);
     scenario.simulation.runFor(Scenario.BEYOND_FENCE_TIMEOUT);
 
-    assertThat(scenario.getAttempt(2).endpoint.getFrozenSenderNanos()).isZero();
+    assertThat(scenario.getAttempt(2).heldCallCount).isZero();
   }
 
   @Test
@@ -624,7 +625,7 @@ final class UpstreamRerunTest {
     scenario.simulation.network.holdFrames(scenario.getWorkerOf(0).getId(), "worker-3");
     scenario.simulation.runFor(Duration.ofSeconds(6));
 
-    assertThat(scenario.getAttempt(1).endpoint.getFrozenSenderNanos()).isZero();
+    assertThat(scenario.getAttempt(1).heldCallCount).isZero();
   }
 
   private void restartFirstTaskAfter(int seconds) {

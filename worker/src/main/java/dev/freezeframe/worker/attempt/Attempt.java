@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.ClockResult;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochReport;
@@ -100,7 +101,6 @@ public final class Attempt {
   private boolean sandboxCreated;
   private boolean commandStarted;
   private boolean hasExpiredWait;
-  private boolean awaitsHeldSender;
   private boolean hasClosedBeforeCommit;
 
   /** The number of successive ticks at which the result was saved but not committed. */
@@ -134,10 +134,6 @@ public final class Attempt {
             assignment, context, conditions, this::getConditionValues, this::postEvent);
     this.clock = new ExecutionClock(thread, context.getTickInterval());
     this.phases = new PhaseClock(thread);
-    if (assignment.getUpstreamDelayed()) {
-      ports.endpoint().setUpstreamDelayed(true);
-    }
-    updateTransferring();
     ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
   }
 
@@ -148,11 +144,8 @@ public final class Attempt {
       ports.execution().setExecPermitted(!next.getSuspended());
     }
     if (next.getUpstreamRerunCount() > assignment.getUpstreamRerunCount()) {
-      timeoutStart = readTimeoutClock();
       ports.endpoint().restartReceiveTimeouts();
-    }
-    if (next.getUpstreamDelayed() != assignment.getUpstreamDelayed()) {
-      ports.endpoint().setUpstreamDelayed(next.getUpstreamDelayed());
+      timeoutStart = readTimeoutClock();
     }
     assignment = next;
     breakpoints.releaseThrough(next.getReleasedHitOrdinal());
@@ -224,8 +217,10 @@ public final class Attempt {
   public void onTick() {
     clock.onTick();
     updateClock();
-    updateCommitOverdue();
-    updateAwaitsHeldSender();
+    closeChannelsIfCommitOverdue();
+    if (stage == Stage.EXECUTING && assignment.getClockIntervalNanos() > 0) {
+      ports.endpoint().checkClock();
+    }
     if (stage == Stage.EXECUTING && mayAdvance()) {
       clock
           .sampleActivity(ports.endpoint().getReceiveWaitNanos(), ports.endpoint().isPolling())
@@ -237,6 +232,48 @@ public final class Attempt {
           .filter(remaining -> remaining.compareTo(context.getTickInterval()) < 0)
           .ifPresent(remaining -> thread.schedule(remaining, this::reconcile));
     }
+  }
+
+  public void beginClockRound() {
+    ports.endpoint().beginClockRound();
+  }
+
+  public void endClockRound(ClockResult round) {
+    boolean awaitsRepeatedWork =
+        round.hasRepeatedThroughMs()
+            && round.getRepeatedThroughMs() < assignment.getStartOffsetMs();
+    ports.endpoint().endClockRound(awaitsRepeatedWork ? 0 : round.getMaxCreditNanos());
+    if (stage == Stage.EXECUTING && !findRemainingTime().map(Duration::isPositive).orElse(true)) {
+      reconcile();
+    }
+  }
+
+  /**
+   * Returns whether only its own work, a pause or other tasks determine the attempt's progress: it
+   * waits for no debugger, commit or thaw, and the workers that it needs have been heard from since
+   * {@code startNanos}. Probes those that have not.
+   */
+  public boolean checkUnhindered(long startNanos) {
+    if (!isLive() || !isSelected()) {
+      return true;
+    }
+    boolean isWaiting =
+        isStoppedByDebugger()
+            || breakpoints.isHeld()
+            || freeze.isThawPending()
+            || (assignment.getPrecedesReceiver() && awaitsCommit());
+    return ports.endpoint().probeWorkers(startNanos, isTransferring()) && !isWaiting;
+  }
+
+  public boolean isStoppedByDebugger() {
+    return stage == Stage.EXECUTING && isSelected() && ports.endpoint().isStoppedByDebugger();
+  }
+
+  /** Returns whether a receiver may wait for a fetch or a save of this attempt. */
+  public boolean isTransferring() {
+    return assignment.getPrecedesReceiver()
+        && isSelected()
+        && (stage == Stage.PREPARING || stage == Stage.SAVING);
   }
 
   public void reconcile() {
@@ -429,6 +466,13 @@ public final class Attempt {
       }
       enterStage(Stage.EXECUTING, "nothing holds the attempt");
       ports.endpoint().markLaunched();
+      // A hold can disturb a task. If the lead that its rerun causes were held too, that would
+      // recur.
+      ports
+          .endpoint()
+          .startClock(
+              Duration.ofNanos(assignment.getClockIntervalNanos()),
+              /* holdsWhenAhead= */ !assignment.getFollowsDisturbed());
     }
   }
 
@@ -463,7 +507,7 @@ public final class Attempt {
   }
 
   private Duration readTimeoutClock() {
-    return clock.getElapsed().minusNanos(ports.endpoint().getFrozenSenderNanos());
+    return clock.getElapsed().minusNanos(ports.endpoint().getUnconfirmedWaitNanos());
   }
 
   private void saveResult() {
@@ -536,7 +580,7 @@ public final class Attempt {
         || ports.execution().wasTouchedSinceSave();
   }
 
-  /** Neither a success nor a failure counts if a disturbed or held sender may have led to it. */
+  /** Neither a success nor a failure counts if a disturbed sender may have led to it. */
   private Termination applyDisturbances(Termination reported) {
     if (reported.getCause() == Termination.Cause.DISTURBED) {
       return reported.toBuilder()
@@ -546,11 +590,8 @@ public final class Attempt {
     if (reported.getCause() == Termination.Cause.LOST) {
       return reported;
     }
-    if (ports.endpoint().hasConsumedDisturbedSender()) {
-      return createLoss("it had received messages from an attempt that a stop has disturbed");
-    }
-    return ports.endpoint().hasUnconfirmedTimeout()
-        ? createLoss("it had polled in vain while a sender was frozen, unreachable or delayed")
+    return ports.endpoint().hasConsumedDisturbedSender()
+        ? createLoss("it had received messages from an attempt that a stop has disturbed")
         : reported;
   }
 
@@ -589,17 +630,15 @@ public final class Attempt {
   }
 
   /** A commit is overdue after a whole tick interval. */
-  private void updateCommitOverdue() {
-    boolean wasOverdue = uncommittedTickCount > 1;
-    boolean awaitsCommit = stage == Stage.SAVED && !assignment.getAwaitsProducers();
-    uncommittedTickCount = awaitsCommit ? uncommittedTickCount + 1 : 0;
-    boolean isOverdue = uncommittedTickCount > 1;
-    if (isOverdue) {
+  private void closeChannelsIfCommitOverdue() {
+    uncommittedTickCount = awaitsCommit() ? uncommittedTickCount + 1 : 0;
+    if (uncommittedTickCount > 1) {
       closeChannelsBeforeCommit();
     }
-    if (isOverdue != wasOverdue) {
-      ports.endpoint().setCommitOverdue(isOverdue);
-    }
+  }
+
+  private boolean awaitsCommit() {
+    return stage == Stage.SAVED && !assignment.getAwaitsProducers();
   }
 
   /** Spares the receivers the wait for the commit of a reported success. */
@@ -609,30 +648,10 @@ public final class Attempt {
     }
   }
 
-  /** Whatever has delayed the commit of a sender can also delay that of this attempt. */
-  private void updateAwaitsHeldSender() {
-    boolean awaits =
-        switch (stage) {
-          case PREPARING, SAVING ->
-              assignment.getRunHasChannels() && ports.endpoint().hasSilentPeer();
-          case EXECUTING -> ports.endpoint().awaitsHeldSender();
-          case SAVED -> ports.endpoint().hasSenderClosedBeforeCommit();
-          default -> false;
-        };
-    if (awaitsHeldSender != awaits && isLive()) {
-      awaitsHeldSender = awaits;
-      reportActivity();
-    }
-  }
-
   private void reportActivity() {
     context
         .getProgressReport()
-        .addActivities(
-            ActivityReport.newBuilder()
-                .setAttempt(id)
-                .setActivity(activity)
-                .setAwaitsHeldSender(awaitsHeldSender));
+        .addActivities(ActivityReport.newBuilder().setAttempt(id).setActivity(activity));
   }
 
   private void reportExpiredWait() {
@@ -674,13 +693,6 @@ public final class Attempt {
           .log("{} -> {}: {}", stage, next, reason);
     }
     stage = next;
-    updateTransferring();
-  }
-
-  private void updateTransferring() {
-    if (assignment.getRunHasChannels()) {
-      ports.endpoint().setTransferring(stage == Stage.PREPARING || stage == Stage.SAVING);
-    }
   }
 
   private void postTransition(Stage from, Stage to) {
@@ -799,8 +811,8 @@ public final class Attempt {
     }
 
     @Override
-    public void onDelayChanged() {
-      postEvent(() -> updateAwaitsHeldSender());
+    public void onClockRoundNeeded() {
+      thread.execute(context::requestClockRound);
     }
 
     @Override

@@ -24,4 +24,7 @@ public interface AttemptContext {
 
   /** Reports that an attempt has acknowledged the pause, or is missing for another reason. */
   void onFreezeProgress();
+
+  /** Asks the leader for an early round of the run's clock. */
+  void requestClockRound();
 }

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.attempt;
 
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.Stopwatch;
 import java.time.Duration;
 import java.util.Optional;
 

@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 
@@ -73,23 +74,42 @@ public interface TaskEndpoint {
   long getReceiveWaitNanos();
 
   /**
-   * Returns the total time for which a sender was held while this gate was open, up to the total
-   * time for which the task has waited or polled for messages.
+   * Returns the time that the run's clock has not confirmed, up to the total time for which the
+   * task has waited or polled for messages.
    */
-  default long getFrozenSenderNanos() {
+  default long getUnconfirmedWaitNanos() {
     return 0;
   }
 
   /**
-   * Returns whether the task waits or polls while a sender is frozen or unreachable, or a debugger
-   * keeps it stopped.
+   * Starts the task's time, which the run's clock has to confirm before a timeout expires.
+   *
+   * @param roundInterval the regular time between two rounds of that clock
+   * @param holdsWhenAhead whether a receive is held while the task is known to be ahead of that
+   *     clock. It is always held while the rounds are overdue.
    */
-  default boolean awaitsHeldSender() {
-    return false;
+  default void startClock(Duration roundInterval, boolean holdsWhenAhead) {}
+
+  /** Marks the present, up to which the next {@link #endClockRound} confirms the task's time. */
+  default void beginClockRound() {}
+
+  /** Confirms at most {@code maxCreditNanos} of the time since the previous round. */
+  default void endClockRound(long maxCreditNanos) {}
+
+  /** Holds a waiting receive if the rounds are overdue. Must be called about once per round. */
+  default void checkClock() {}
+
+  /**
+   * Returns whether the workers that serve the task's channels have been heard from since {@code
+   * startNanos}, and with {@code needsPeer} also one of this worker's peers. Probes the others.
+   */
+  default boolean probeWorkers(long startNanos, boolean needsPeer) {
+    return true;
   }
 
-  /** Sets whether the task has exited and the commit that ends its channels is late. */
-  default void setCommitOverdue(boolean overdue) {}
+  default boolean isStoppedByDebugger() {
+    return false;
+  }
 
   /**
    * Closes the channels of a task whose success is saved but not committed, as the task itself
@@ -104,29 +124,8 @@ public interface TaskEndpoint {
     return false;
   }
 
-  /**
-   * Sets whether the attempt exchanges blobs with other workers, which are probed if that lasts.
-   */
-  default void setTransferring(boolean transferring) {}
-
-  /** Returns whether every peer fails to answer during the current transfer. */
-  default boolean hasSilentPeer() {
-    return false;
-  }
-
   /** Gives each waiting receive its whole timeout again. */
   default void restartReceiveTimeouts() {}
-
-  /** Sets whether a task upstream lacks a worker or repeats work, which holds the senders. */
-  default void setUpstreamDelayed(boolean delayed) {}
-
-  /**
-   * Returns whether a poll has timed out while a sender was held, and that sender has neither
-   * delivered a message nor ended its channel since.
-   */
-  default boolean hasUnconfirmedTimeout() {
-    return false;
-  }
 
   /** Returns whether the last receive that returned had reached its timeout. */
   boolean isPolling();
@@ -163,14 +162,11 @@ public interface TaskEndpoint {
     /** Reports the first receive that has timed out. */
     default void onWaitExpired() {}
 
-    /**
-     * Reports a change in whether a call waits for the closed gate, or for a frozen or unreachable
-     * sender.
-     */
+    /** Reports a change in whether a call waits for the closed gate, or for the run's clock. */
     default void onCallHeld(boolean held) {}
 
-    /** Reports that a debugger's stop of the task, or the silence of a peer, has begun or ended. */
-    default void onDelayChanged() {}
+    /** Reports that a timeout needs a round of the run's clock. */
+    default void onClockRoundNeeded() {}
 
     /** Reports that a process has closed its connection before the reply to a call. */
     default void onCallAbandoned() {}

@@ -62,9 +62,7 @@ public interface AttemptEndpoint {
    */
   void setLogFailureListener(Runnable listener);
 
-  /**
-   * Reports whether a debugger keeps the task stopped, which holds the timeouts of its receivers.
-   */
+  /** Reports whether a debugger keeps the task stopped, which stops the run's clock. */
   void setStoppedByDebugger(boolean stopped);
 
   /** Returns the files that the channel logs may occupy. */

@@ -177,9 +177,7 @@ public final class ChannelService implements AttemptEndpoint.Factory, AutoClosea
 
     @Override
     public void setStoppedByDebugger(boolean stopped) {
-      if (!destroyed) {
-        loop.runAndWait(() -> endpoint.setStoppedByDebugger(stopped));
-      }
+      endpoint.setStoppedByDebugger(stopped);
     }
 
     private void onLogFailure(IOException failure) {

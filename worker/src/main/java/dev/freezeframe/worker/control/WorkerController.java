@@ -2,6 +2,7 @@ package dev.freezeframe.worker.control;
 
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ClockUpdate;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.DesiredState;
@@ -200,6 +201,16 @@ public final class WorkerController {
     // Last, so that a returning worker has dropped its superseded attempts before anything thaws.
     if (desired.hasLeaseStartNanos()) {
       lease.extendFrom(desired.getLeaseStartNanos());
+    }
+    desired.getClocksList().forEach(this::applyClockUpdate);
+  }
+
+  private void applyClockUpdate(ClockUpdate update) {
+    WorkerRun run = runs.get(update.getRun());
+    if (run != null) {
+      run.applyClockUpdate(update);
+    } else if (update.hasRound()) {
+      session.getNextReport().addClockAnswers(ClockRounds.createAnswer(update));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ClockUpdate;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.EpochReport;
@@ -43,6 +44,7 @@ final class WorkerRun implements AttemptContext {
   private final BiConsumer<Route, EpochReport.Builder> epochReports;
   private final CoalescedAction progressCheck;
   private final CoalescedAction partialReport;
+  private final ClockRounds clockRounds;
   private final Map<AttemptId, Attempt> attempts = new LinkedHashMap<>();
   private RunDirective directive = RunDirective.getDefaultInstance();
   private Route route = Route.DIRECT;
@@ -63,6 +65,7 @@ final class WorkerRun implements AttemptContext {
     this.tickInterval = tickInterval;
     this.slots = new SlotQueue(slotCount, thread);
     this.epochReports = epochReports;
+    this.clockRounds = new ClockRounds(thread, session, this);
     this.progressCheck = new CoalescedAction(thread, this::checkProgress);
     this.partialReport = new CoalescedAction(thread, PARTIAL_REPORT_DELAY, this::sendEpochReport);
   }
@@ -97,6 +100,10 @@ final class WorkerRun implements AttemptContext {
     reconcileAttempts();
   }
 
+  void applyClockUpdate(ClockUpdate update) {
+    clockRounds.applyUpdate(update, attempts.values());
+  }
+
   private void adoptDirective(RunDirective next, Route nextRoute) {
     // A directive that comes again directly means that the answer through the relay may be lost.
     boolean retransmitted =
@@ -118,6 +125,7 @@ final class WorkerRun implements AttemptContext {
         .toList()
         .forEach(this::removeAttempt);
     attempts.values().forEach(Attempt::repeatReports);
+    clockRounds.beginSession();
     route = Route.DIRECT;
     onFreezeProgress();
   }
@@ -175,6 +183,11 @@ final class WorkerRun implements AttemptContext {
   public void onFreezeProgress() {
     reportDue = true;
     progressCheck.request();
+  }
+
+  @Override
+  public void requestClockRound() {
+    clockRounds.requestRound();
   }
 
   private void checkProgress() {

@@ -189,6 +189,9 @@ class AttemptTimeoutTest {
 
     @Override
     public void onFreezeProgress() {}
+
+    @Override
+    public void requestClockRound() {}
   }
 
   /** Launches immediately, leaves the start event to the test and records a kill. */
@@ -203,7 +206,7 @@ class AttemptTimeoutTest {
     private Duration frozenSenderTime = Duration.ZERO;
 
     @Override
-    public long getFrozenSenderNanos() {
+    public long getUnconfirmedWaitNanos() {
       return frozenSenderTime.toNanos();
     }
 

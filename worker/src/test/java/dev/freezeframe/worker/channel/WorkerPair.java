@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Two channel services on loopback, with the task "sender" on one and "receiver" on the other. */
 final class WorkerPair implements AutoCloseable {
@@ -118,7 +119,10 @@ final class WorkerPair implements AutoCloseable {
     Path taskDirectory =
         Files.createSymbolicLink(directory.resolve("socket-" + task), socketDirectory);
     AttemptId attempt = Identifiers.createAttemptId("r-1", task, 1);
-    AttemptEndpoint endpoint = service.createEndpoint(attempt, new UnusedListener());
+    var listener = new HealthyClockListener();
+    AttemptEndpoint endpoint = service.createEndpoint(attempt, listener);
+    listener.endpoint.complete(endpoint.getTaskEndpoint());
+    endpoint.getTaskEndpoint().startClock(Duration.ofSeconds(1), /* holdsWhenAhead= */ true);
     endpoint.open(senders, receivers, socketDirectory);
     endpoint.markLaunched(
         () -> List.of(new SandboxProcess(7, 1, 'T', "listed at " + System.nanoTime())));
@@ -138,7 +142,20 @@ final class WorkerPair implements AutoCloseable {
     return NettyTransport.create(authority.issueCredentials(identity, List.of()));
   }
 
-  private static final class UnusedListener implements TaskEndpoint.Listener {
+  /** Confirms all time on request, and expects no other event. */
+  private static final class HealthyClockListener implements TaskEndpoint.Listener {
+    final CompletableFuture<TaskEndpoint> endpoint = new CompletableFuture<>();
+
+    @Override
+    public void onClockRoundNeeded() {
+      var _ =
+          endpoint.thenAcceptAsync(
+              requester -> {
+                requester.beginClockRound();
+                requester.endClockRound(Long.MAX_VALUE);
+              });
+    }
+
     @Override
     public void onSafepointCalled(String label, Runnable release) {
       throw new AssertionError("unexpected report of safepoint " + label);

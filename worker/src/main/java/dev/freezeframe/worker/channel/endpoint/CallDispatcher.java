@@ -1,7 +1,7 @@
 package dev.freezeframe.worker.channel.endpoint;
 
 import dev.freezeframe.protocol.Epoch;
-import dev.freezeframe.worker.attempt.Stopwatch;
+import dev.freezeframe.protocol.Stopwatch;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskEndpoint.Gate;
 import java.time.Duration;
@@ -11,17 +11,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the calls of one attempt, and executes each as soon as the gate and its channels allow. */
 final class CallDispatcher {
-  /** Short, so that a stall of the worker during a receive makes a timer fire late. */
-  private static final long MAX_TIMER_NANOS = Duration.ofSeconds(1).toNanos();
-
-  private static final long MIN_STALL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_TIMER_NANOS = Duration.ofMinutes(1).toNanos();
 
   private static final Duration POSTPONEMENT_INTERVAL = Duration.ofMillis(10);
 
@@ -48,22 +44,26 @@ final class CallDispatcher {
     final TaskConnection connection;
     final Request request;
     final Epoch startEpoch;
-    long startTimeoutNanos;
+
+    /** The task time from which the timeout counts. */
+    long startTaskNanos;
+
     long stepWaitStartNanos;
     Hold hold = Hold.UNREPORTED;
 
-    /** When the timeout expired, if that is not reported yet. */
-    OptionalLong expiryNanos = OptionalLong.empty();
+    /** The timeout has passed in task time, and waits for the run's clock. */
+    boolean isOverdue;
 
-    Call(TaskConnection connection, Request request, Epoch startEpoch, long startTimeoutNanos) {
+    Call(TaskConnection connection, Request request, Epoch startEpoch, long startTaskNanos) {
       this.connection = connection;
       this.request = request;
       this.startEpoch = startEpoch;
-      this.startTimeoutNanos = startTimeoutNanos;
+      this.startTaskNanos = startTaskNanos;
     }
   }
 
   private final WorkerContext context;
+  private final AttemptClock clock;
   private final Inbox inbox;
   private final Outbox outbox;
   private final Variables variables;
@@ -73,15 +73,6 @@ final class CallDispatcher {
 
   /** Runs while the gate is open and {@link #isAwaitingMessage}. */
   private final Stopwatch awaitingTime;
-
-  /** Runs while the gate is open and {@link #isSenderHeld} is false. */
-  private final Stopwatch timeoutTime;
-
-  /** Runs while the gate is open and {@link #isSenderHeld}, except in a step, which freezes all. */
-  private final Stopwatch frozenSenderTime;
-
-  private final FreezeNotices freezeNotices;
-  private final SenderReachability reachability;
 
   private final Set<TaskConnection> connections = new HashSet<>();
 
@@ -95,56 +86,40 @@ final class CallDispatcher {
   private boolean stepBlockReported;
   private boolean isPolling;
   private boolean callHeld;
-  private boolean upstreamDelayed;
-  private boolean commitOverdue;
-  private boolean hasConfirmedTimeout;
-  private boolean hasUnconfirmedTimeout;
-
-  /** The value of {@link #frozenSenderTime} at the last message or confirmed timeout. */
-  private long confirmedHeldNanos;
-
-  /** The nearest sender's distance in the current hold. Own notices return with at least 2 more. */
-  private int minHoldDistance = Integer.MAX_VALUE;
-
+  private boolean hasReportedTimeout;
+  private boolean hasRequestedRound;
   private boolean discarding;
   private boolean postponing;
   private OptionalLong timerDueNanos = OptionalLong.empty();
 
   CallDispatcher(
       WorkerContext context,
+      AttemptClock clock,
       Inbox inbox,
       Outbox outbox,
       Variables variables,
       TaskEndpoint.Listener listener) {
     this.context = context;
+    this.clock = clock;
     this.inbox = inbox;
     this.outbox = outbox;
     this.variables = variables;
     this.listener = listener;
     this.openTime = new Stopwatch(context::getNanoTime);
-    this.timeoutTime = new Stopwatch(openTime::getElapsedNanos);
-    this.frozenSenderTime = new Stopwatch(openTime::getElapsedNanos);
-    this.reachability =
-        new SenderReachability(
-            context, inbox, this::isReceiving, this::excludeSilence, this::dispatchCalls);
-    this.freezeNotices =
-        new FreezeNotices(
-            context, () -> commitOverdue ? OptionalInt.of(0) : findNearestSenderDistance(), outbox);
     this.receiveWaitTime = new Stopwatch(openTime::getElapsedNanos);
     this.awaitingTime = new Stopwatch(openTime::getElapsedNanos);
   }
 
   void openGate(Gate newGate) {
     stepBlockReported &= newGate.epoch().equals(gate.epoch());
-    if (!newGate.epoch().equals(gate.epoch())) {
+    if (newGate.stepping() && !newGate.epoch().equals(gate.epoch())) {
+      inbox.findLogEnds();
       calls.values().forEach(call -> call.stepWaitStartNanos = openTime.getElapsedNanos());
     }
     gate = newGate;
     gateState = GateState.OPEN;
     openTime.setRunning(true);
-    freezeNotices.onGateOpened();
-    inbox.getFrozenSenders().setGateOpen(true);
-    reachability.setEnabled(!gate.stepping());
+    clock.setGateOpen(!gate.stepping());
     inbox.setEpoch(gate.epoch());
     dispatchCalls();
   }
@@ -153,59 +128,16 @@ final class CallDispatcher {
     if (gateState == GateState.OPEN) {
       gateState = GateState.CLOSED;
       openTime.setRunning(false);
-      inbox.getFrozenSenders().setGateOpen(false);
-      reachability.setEnabled(false);
-      freezeNotices.onGateClosed();
-      updateHoldSampling();
+      clock.setGateOpen(false);
       reportHeldCalls();
     }
   }
 
-  /**
-   * Returns whether a sender is silent because of a pause or a fault, and not of its own accord.
-   */
-  private boolean isSenderHeld() {
-    return upstreamDelayed || findNearestSenderDistance().isPresent();
-  }
-
-  private OptionalInt findNearestSenderDistance() {
-    return reachability.isUnreachable()
-        ? OptionalInt.of(0)
-        : inbox.getFrozenSenders().findNearestDistance();
-  }
-
-  private void updateHoldSampling() {
-    if (hasConfirmedTimeout && gateState == GateState.OPEN && !gate.stepping() && isSenderHeld()) {
-      minHoldDistance =
-          Math.min(minHoldDistance, findNearestSenderDistance().orElse(minHoldDistance));
-      inbox.getUnconfirmedPolls().startSampling(reachability::isUnreachable, this::listHeldSenders);
-    } else {
-      minHoldDistance = Integer.MAX_VALUE;
-      inbox.getUnconfirmedPolls().stopSampling();
-    }
-  }
-
-  /** The leader does not say which sender it holds, so that counts for those without a worker. */
-  private List<Integer> listHeldSenders() {
-    return inbox.listOpenSenders(
-        puller ->
-            (upstreamDelayed && puller.isSenderUnassigned())
-                || inbox.getFrozenSenders().isFrozenWithin(puller, minHoldDistance + 1L)
-                || reachability.isUnreachable(puller));
-  }
-
-  /** See {@link TaskEndpoint#setUpstreamDelayed}. */
-  void setUpstreamDelayed(boolean delayed) {
-    if (delayed != upstreamDelayed) {
-      upstreamDelayed = delayed;
+  void onClockRoundEnded() {
+    hasRequestedRound = false;
+    if (isReceiving()) {
       dispatchCalls();
     }
-  }
-
-  /** See {@link TaskEndpoint#setCommitOverdue}. */
-  void setCommitOverdue(boolean overdue) {
-    commitOverdue = overdue;
-    freezeNotices.updateRelayedNotice();
   }
 
   /** See {@link TaskEndpoint#closeChannelsBeforeCommit}. */
@@ -213,15 +145,18 @@ final class CallDispatcher {
     return gateState == GateState.OPEN && outbox.closeChannelsBeforeCommit(gate.epoch());
   }
 
-  void setStoppedByDebugger(boolean stopped) {
-    freezeNotices.setStoppedByDebugger(stopped);
-    listener.onDelayChanged();
-  }
-
-  private void reportHeldCalls() {
+  /** Stops the task's time while a call waits for the run's clock, and reports a held call. */
+  void reportHeldCalls() {
+    boolean isReceiveHeld = isReceiving() && isClockHolding();
+    boolean wasWaiting = clock.isWaiting();
+    clock.setWaiting(isReceiveHeld || (isReceiving() && hasOverdueCall()));
+    if (wasWaiting && !clock.isWaiting() && isReceiving()) {
+      // The calls have no timers while the task's time stands still.
+      armTimer(0);
+    }
     boolean held =
         gateState == GateState.OPEN
-            ? receiveCount > 0 && (isSenderHeld() || hasExpiredCall())
+            ? isReceiveHeld
             : calls.values().stream().anyMatch(call -> call.request.isGated());
     if (held != callHeld) {
       callHeld = held;
@@ -229,19 +164,17 @@ final class CallDispatcher {
     }
   }
 
-  private boolean hasExpiredCall() {
+  private boolean isClockHolding() {
+    return !gate.stepping() && clock.isHolding();
+  }
+
+  private boolean hasOverdueCall() {
     for (Call call : calls.values()) {
-      if (call.expiryNanos.isPresent()) {
+      if (call.isOverdue) {
         return true;
       }
     }
     return false;
-  }
-
-  void stopMonitoring() {
-    reachability.setEnabled(false);
-    hasConfirmedTimeout = false;
-    updateHoldSampling();
   }
 
   void suspendCalls() {
@@ -255,7 +188,7 @@ final class CallDispatcher {
           new Reply.Refusal("CONNECT must be the first request of a connection, and only that"));
       return;
     }
-    Call call = new Call(connection, request, gate.epoch(), timeoutTime.getElapsedNanos());
+    Call call = new Call(connection, request, gate.epoch(), clock.getTaskNanos());
     call.stepWaitStartNanos = openTime.getElapsedNanos();
     calls.put(connection, call);
     if (request instanceof Request.Receive) {
@@ -270,6 +203,7 @@ final class CallDispatcher {
     connections.remove(connection);
     cooperativeConnections.remove(connection);
     removeCall(connection);
+    reportHeldCalls();
   }
 
   void removeAllConnections() {
@@ -280,10 +214,6 @@ final class CallDispatcher {
 
   /** Executes every call that can complete now, oldest first. */
   void dispatchCalls() {
-    timeoutTime.setRunning(!isSenderHeld());
-    frozenSenderTime.setRunning(isSenderHeld() && !gate.stepping());
-    freezeNotices.updateRelayedNotice();
-    updateHoldSampling();
     for (TaskConnection connection : List.copyOf(calls.keySet())) {
       // A listener that releases a safepoint at once has already dispatched the later calls.
       Call call = calls.get(connection);
@@ -337,7 +267,9 @@ final class CallDispatcher {
   }
 
   void restartReceiveTimeouts() {
-    calls.values().forEach(call -> call.startTimeoutNanos = timeoutTime.getElapsedNanos());
+    clock.discardLead();
+    calls.values().forEach(call -> call.startTaskNanos = clock.getTaskNanos());
+    dispatchCalls();
   }
 
   long getReceiveWaitNanos() {
@@ -345,29 +277,16 @@ final class CallDispatcher {
   }
 
   /** A task that hangs outside the task API has to time out, since a sender may need its slot. */
-  long getFrozenSenderNanos() {
-    return Math.min(frozenSenderTime.getElapsedNanos(), awaitingTime.getElapsedNanos());
+  long getUnconfirmedWaitNanos() {
+    return Math.min(clock.getUnconfirmedNanos(), awaitingTime.getElapsedNanos());
   }
 
   boolean isAwaitingMessage() {
     return isReceiving() || isPolling;
   }
 
-  /** Ignores {@link #upstreamDelayed}, which would otherwise sustain itself on a cycle. */
-  boolean awaitsHeldSender() {
-    return freezeNotices.isStoppedByDebugger()
-        || (gateState == GateState.OPEN
-            && !gate.stepping()
-            && isAwaitingMessage()
-            && findNearestSenderDistance().isPresent());
-  }
-
   boolean isReceiving() {
     return receiveCount > 0;
-  }
-
-  boolean hasUnconfirmedTimeout() {
-    return hasUnconfirmedTimeout || inbox.getUnconfirmedPolls().hasUnconfirmedSender();
   }
 
   boolean isPolling() {
@@ -419,10 +338,6 @@ final class CallDispatcher {
     if (reply != null) {
       if (call.request instanceof Request.Receive) {
         isPolling = reply == Reply.Status.TIMEOUT;
-        if (!isPolling) {
-          hasUnconfirmedTimeout = false;
-          confirmedHeldNanos = frozenSenderTime.getElapsedNanos();
-        }
       }
       removeCall(call.connection);
       call.connection.sendReply(reply);
@@ -468,7 +383,7 @@ final class CallDispatcher {
     if (!context.hasLease()) {
       return null;
     }
-    if (isSenderHeld() && !gate.stepping() && listener.isDiscardPending()) {
+    if (isClockHolding() && listener.isDiscardPending()) {
       // A reply would end this attempt, and the same hold would then disturb the next one.
       return null;
     }
@@ -479,22 +394,13 @@ final class CallDispatcher {
     if (inbox.takeEndOfStream()) {
       return Reply.Status.END_OF_STREAM;
     }
-    if (receive.timeoutNanos().isPresent()) {
-      long waitedNanos = timeoutTime.getElapsedNanos() - call.startTimeoutNanos;
-      long remainingNanos = receive.timeoutNanos().getAsLong() - waitedNanos;
-      if (remainingNanos > 0) {
-        call.expiryNanos = OptionalLong.empty();
-        if (!isSenderHeld()) {
-          armTimer(Math.min(remainingNanos, MAX_TIMER_NANOS));
-        }
-      } else if (tryExpireCall(call, receive.timeoutNanos().getAsLong() == 0)) {
-        if (inbox.recordExpiredWait()) {
-          listener.onWaitExpired();
-        }
-        return Reply.Status.TIMEOUT;
+    if (receive.timeoutNanos().isPresent()
+        && tryExpireCall(call, receive.timeoutNanos().getAsLong())) {
+      if (inbox.recordExpiredWait()) {
+        listener.onWaitExpired();
       }
+      return Reply.Status.TIMEOUT;
     }
-    reachability.startMonitoring();
     if (gate.stepping() && !stepBlockReported) {
       reportStepBlockIfDue(call);
     }
@@ -513,37 +419,46 @@ final class CallDispatcher {
   }
 
   /**
-   * Returns whether a call whose time is up may report that. It has to wait until the senders are
-   * known to have been able to send, and for messages that are known to be saved, unless it is a
-   * repeated poll, whose task may have other work.
+   * Returns whether the call has timed out: its deadline has passed, the run's clock has confirmed
+   * that, and no saved message has yet to be fetched. Otherwise arranges the next check.
    */
-  private boolean tryExpireCall(Call call, boolean isPoll) {
+  private boolean tryExpireCall(Call call, long timeoutNanos) {
     if (gate.stepping()) {
-      return isPoll;
+      return timeoutNanos == 0;
     }
-    if (isPoll && hasConfirmedTimeout) {
-      reachability.startMonitoring();
-      hasUnconfirmedTimeout |=
-          reachability.isUnreachable()
-              || frozenSenderTime.getElapsedNanos() - confirmedHeldNanos
-                  > UnconfirmedPolls.MAX_HOLD_NANOS;
-      inbox.getUnconfirmedPolls().recordEmptyPoll();
-      return true;
-    }
-    if (isSenderHeld() || inbox.awaitsSavedMessages()) {
-      call.expiryNanos = OptionalLong.empty();
+    boolean isRepeatedPoll = timeoutNanos == 0 && hasReportedTimeout;
+    long allowanceNanos = clock.getAllowanceNanos(isRepeatedPoll);
+    long remainingNanos = timeoutNanos - (clock.getTaskNanos() - call.startTaskNanos);
+    call.isOverdue = remainingNanos <= 0;
+    if (!call.isOverdue && clock.isWaiting()) {
       return false;
     }
-    if (call.expiryNanos.isEmpty()) {
-      call.expiryNanos = OptionalLong.of(context.getNanoTime());
-    }
-    if (!reachability.tryConfirmAt(call.expiryNanos.getAsLong())) {
+    if (remainingNanos > allowanceNanos / 2) {
+      // A longer timer would keep the endpoint in memory long after its attempt has ended.
+      armTimer(Math.min(remainingNanos - allowanceNanos / 2, MAX_TIMER_NANOS));
       return false;
     }
-    hasConfirmedTimeout = true;
-    inbox.getUnconfirmedPolls().recordConfirmedTimeout();
-    confirmedHeldNanos = frozenSenderTime.getElapsedNanos();
-    return true;
+    // Asking ahead of the deadline keeps a timeout punctual, and a poll from waiting.
+    long deadlineNanos = call.startTaskNanos + timeoutNanos;
+    if (!clock.isConfirmedThrough(deadlineNanos - allowanceNanos / 2)) {
+      requestRound();
+    }
+    if (!call.isOverdue) {
+      armTimer(remainingNanos);
+      return false;
+    }
+    boolean hasExpired =
+        clock.isConfirmedThrough(deadlineNanos - allowanceNanos)
+            && (isRepeatedPoll || !inbox.awaitsSavedMessages());
+    hasReportedTimeout |= hasExpired;
+    return hasExpired;
+  }
+
+  private void requestRound() {
+    if (!hasRequestedRound && clock.benefitsFromRound()) {
+      hasRequestedRound = true;
+      listener.onClockRoundNeeded();
+    }
   }
 
   private @Nullable Reply executeSafepoint(Call call, String label) {
@@ -563,18 +478,6 @@ final class CallDispatcher {
     dispatchCalls();
   }
 
-  private void excludeSilence(long silenceNanos) {
-    excludeStall(timeoutTime.getElapsedNanos() - silenceNanos);
-  }
-
-  /** A stalled worker has not read the messages that arrived after {@code stallStartNanos}. */
-  private void excludeStall(long stallStartNanos) {
-    long nowNanos = timeoutTime.getElapsedNanos();
-    for (Call call : calls.values()) {
-      call.startTimeoutNanos += nowNanos - Math.max(stallStartNanos, call.startTimeoutNanos);
-    }
-  }
-
   /** Keeps one timer for the earliest timeout, so a busy receiver does not create one per call. */
   private void armTimer(long delayNanos) {
     long dueNanos = context.getNanoTime() + delayNanos;
@@ -582,15 +485,11 @@ final class CallDispatcher {
       return;
     }
     timerDueNanos = OptionalLong.of(dueNanos);
-    long armedTimeoutNanos = timeoutTime.getElapsedNanos();
     context.scheduleLocked(
         Duration.ofNanos(delayNanos),
         () -> {
           if (timerDueNanos.equals(OptionalLong.of(dueNanos))) {
             timerDueNanos = OptionalLong.empty();
-            if (context.getNanoTime() - dueNanos > MIN_STALL_NANOS) {
-              excludeStall(armedTimeoutNanos);
-            }
             dispatchCalls();
           }
         });

@@ -12,7 +12,6 @@ import dev.freezeframe.worker.channel.endpoint.PeerNetwork.PullOrigin;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 
 /** Holds the endpoints of one worker and routes channel frames to them. Thread-safe. */
 public final class ChannelHub {
@@ -51,7 +50,7 @@ public final class ChannelHub {
     }
   }
 
-  /** Replaces the workers that are probed during a slow transfer. */
+  /** Replaces the workers that are probed during a transfer. */
   public void setPeers(List<WorkerAddress> peers) {
     synchronized (context) {
       context.peers = peers;
@@ -69,11 +68,6 @@ public final class ChannelHub {
       } else if (!pull.getCancelled()) {
         // The attempt is not prepared yet or is gone. Keeping the pull would leak it if it is gone.
         origin.sendData(PullAnswers.createUnavailable(pull));
-        if (!context.hasLease() && pull.hasSender()) {
-          // A restarted worker has lost the attempt, which the leader learns when it registers.
-          origin.sendData(
-              PullAnswers.createFreezeNotice(pull, OptionalInt.of(0), /* logBytes= */ 0));
-        }
       }
     }
   }
@@ -108,7 +102,6 @@ public final class ChannelHub {
   public void handleConnected(WorkerAddress worker) {
     synchronized (context) {
       context.getPullers(worker).forEach(LogPuller::restartPull);
-      context.probes.repeatProbe(worker);
     }
   }
 }

@@ -6,8 +6,10 @@ import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.Epoch;
+import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.worker.attempt.CopyBudget;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +30,13 @@ public final class Endpoint implements TaskEndpoint {
   private final Inbox inbox;
   private final Outbox outbox;
   private final Variables variables = new Variables();
+  private final AttemptClock clock;
   private final CallDispatcher dispatcher;
-  private final TransferMonitor transferMonitor;
   private final Listener listener;
   private final List<Runnable> safepointCallbacks = new ArrayList<>();
   private final CutRecorder cuts;
   private CutPart.Stage stage = CutPart.Stage.NOT_STARTED;
+  private volatile boolean stoppedByDebugger;
 
   Endpoint(WorkerContext context, AttemptId attempt, Listener listener) {
     this.context = context;
@@ -42,8 +45,8 @@ public final class Endpoint implements TaskEndpoint {
     this.outbox =
         new Outbox(context, attempt, this::dispatchCalls, listener::onDisturbedReceiverReplaced);
     this.listener = listener;
-    this.dispatcher = new CallDispatcher(context, inbox, outbox, variables, listener);
-    this.transferMonitor = new TransferMonitor(context, listener::onDelayChanged);
+    this.clock = new AttemptClock(context::getNanoTime);
+    this.dispatcher = new CallDispatcher(context, clock, inbox, outbox, variables, listener);
     this.cuts = new CutRecorder(context, inbox, outbox, listener::onCutCopyChanged);
   }
 
@@ -72,11 +75,13 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
-  /** While {@code stopped} is true, the receivers treat the attempt as frozen. */
   public void setStoppedByDebugger(boolean stopped) {
-    synchronized (context) {
-      dispatcher.setStoppedByDebugger(stopped);
-    }
+    stoppedByDebugger = stopped;
+  }
+
+  @Override
+  public boolean isStoppedByDebugger() {
+    return stoppedByDebugger;
   }
 
   /** Starts a call on a connection that has none in progress. */
@@ -191,23 +196,49 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
-  public long getFrozenSenderNanos() {
+  public long getUnconfirmedWaitNanos() {
     synchronized (context) {
-      return dispatcher.getFrozenSenderNanos();
+      return dispatcher.getUnconfirmedWaitNanos();
     }
   }
 
   @Override
-  public boolean awaitsHeldSender() {
+  public void startClock(Duration roundInterval, boolean holdsWhenAhead) {
     synchronized (context) {
-      return dispatcher.awaitsHeldSender();
+      clock.start(roundInterval, holdsWhenAhead);
     }
   }
 
   @Override
-  public void setCommitOverdue(boolean overdue) {
+  public void beginClockRound() {
     synchronized (context) {
-      dispatcher.setCommitOverdue(overdue);
+      clock.beginRound();
+    }
+  }
+
+  @Override
+  public void endClockRound(long maxCreditNanos) {
+    synchronized (context) {
+      clock.endRound(maxCreditNanos);
+      dispatcher.onClockRoundEnded();
+    }
+  }
+
+  @Override
+  public void checkClock() {
+    synchronized (context) {
+      dispatcher.reportHeldCalls();
+    }
+  }
+
+  @Override
+  public boolean probeWorkers(long startNanos, boolean needsPeer) {
+    synchronized (context) {
+      boolean hasContact = !needsPeer || context.probes.probeAnyWorker(context.peers, startNanos);
+      for (List<WorkerAddress> group : inbox.listRequiredWorkers()) {
+        hasContact &= context.probes.probeAnyWorker(group, startNanos);
+      }
+      return hasContact;
     }
   }
 
@@ -226,37 +257,9 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
-  public void setTransferring(boolean transferring) {
-    synchronized (context) {
-      transferMonitor.setEnabled(transferring);
-    }
-  }
-
-  @Override
-  public boolean hasSilentPeer() {
-    synchronized (context) {
-      return transferMonitor.hasSilentPeer();
-    }
-  }
-
-  @Override
   public void restartReceiveTimeouts() {
     synchronized (context) {
       dispatcher.restartReceiveTimeouts();
-    }
-  }
-
-  @Override
-  public void setUpstreamDelayed(boolean delayed) {
-    synchronized (context) {
-      dispatcher.setUpstreamDelayed(delayed);
-    }
-  }
-
-  @Override
-  public boolean hasUnconfirmedTimeout() {
-    synchronized (context) {
-      return dispatcher.hasUnconfirmedTimeout();
     }
   }
 
@@ -335,8 +338,6 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   void destroy() {
-    dispatcher.stopMonitoring();
-    transferMonitor.setEnabled(false);
     markExited();
     outbox.releaseResources();
     cuts.clearCut();

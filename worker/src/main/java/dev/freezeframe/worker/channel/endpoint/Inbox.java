@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the channels on which one attempt receives, in round-robin order. */
@@ -46,10 +45,12 @@ final class Inbox {
   private final Set<LogPuller> disturbedPullers = new HashSet<>();
 
   private final Set<Integer> endedSenders = new HashSet<>();
-  private final FrozenSenders frozenSenders;
-  private final UnconfirmedPolls unconfirmedPolls;
   private Map<Integer, String> senderNames = Map.of();
   private @Nullable ReceiveWindow window;
+
+  /** Cached, since each round of the clock asks, and a collector has thousands of senders. */
+  private @Nullable Set<List<WorkerAddress>> requiredWorkers;
+
   private Epoch epoch = Epoch.ZERO;
   private Epoch lastEndEpoch = Epoch.ZERO;
   private boolean endConsumed;
@@ -60,20 +61,6 @@ final class Inbox {
   Inbox(WorkerContext context, Runnable onDeliverable) {
     this.context = context;
     this.onDeliverable = onDeliverable;
-    this.frozenSenders = new FrozenSenders(context, onDeliverable);
-    this.unconfirmedPolls = new UnconfirmedPolls(context);
-  }
-
-  UnconfirmedPolls getUnconfirmedPolls() {
-    return unconfirmedPolls;
-  }
-
-  /** Returns the senders of the open channels that match, and those whose source is unknown. */
-  List<Integer> listOpenSenders(Predicate<LogPuller> filter) {
-    return senderNames.keySet().stream()
-        .filter(sender -> !stopped && !endedSenders.contains(sender))
-        .filter(sender -> !pullers.containsKey(sender) || filter.test(pullers.get(sender)))
-        .toList();
   }
 
   boolean hasChannels() {
@@ -84,25 +71,24 @@ final class Inbox {
     return hasSenderClosedBeforeCommit;
   }
 
-  FrozenSenders getFrozenSenders() {
-    return frozenSenders;
-  }
-
   /** See {@link LogPuller#listRequiredWorkers}. */
   Set<List<WorkerAddress>> listRequiredWorkers() {
-    Set<List<WorkerAddress>> required = new LinkedHashSet<>();
-    pullers.values().forEach(puller -> required.addAll(puller.listRequiredWorkers()));
-    return required;
+    if (requiredWorkers == null) {
+      requiredWorkers = new LinkedHashSet<>();
+      for (LogPuller puller : pullers.values()) {
+        requiredWorkers.addAll(puller.listRequiredWorkers());
+      }
+    }
+    return requiredWorkers;
+  }
+
+  /** Makes {@link #mayHaveBacklog} find out where each log ends now. */
+  void findLogEnds() {
+    pullers.values().forEach(LogPuller::findLogEnd);
   }
 
   boolean awaitsSavedMessages() {
     return pullers.values().stream().anyMatch(LogPuller::awaitsSavedMessages);
-  }
-
-  boolean hasUnassignedSender() {
-    return !stopped
-        && (pullers.size() < senderNames.size()
-            || pullers.values().stream().anyMatch(LogPuller::isSenderUnassigned));
   }
 
   void openChannels(Map<Integer, String> names) {
@@ -127,6 +113,7 @@ final class Inbox {
     if (stopped || !senderNames.containsKey(sender)) {
       return;
     }
+    requiredWorkers = null;
     LogPuller puller = pullers.get(sender);
     if (puller != null && puller.getSender().getNumber() < source.getSender().getNumber()) {
       stopPuller(puller);
@@ -151,20 +138,11 @@ final class Inbox {
     if (puller == null || !puller.getSender().equals(data.getSender())) {
       return;
     }
-    if (data.hasSenderFrozen()) {
-      puller.handleFreezeNotice(data);
+    if (data.getSenderDisturbed()) {
+      disturbedPullers.add(puller);
     }
-    if (data.getSenderFrozen() && !stopped) {
-      frozenSenders.markFrozen(puller, data.getFrozenDistance());
-    } else if (data.hasSenderFrozen()) {
-      frozenSenders.clearFrozen(puller);
-    } else {
-      if (data.getSenderDisturbed()) {
-        disturbedPullers.add(puller);
-      }
-      hasSenderClosedBeforeCommit |= data.getClosedBeforeCommit();
-      puller.handleData(data, recordCount);
-    }
+    hasSenderClosedBeforeCommit |= data.getClosedBeforeCommit();
+    puller.handleData(data, recordCount);
   }
 
   /** Delivers up to {@code maxCount} messages, which count as received from now on. */
@@ -252,7 +230,7 @@ final class Inbox {
     PrefetchBuffer buffer = puller.getBuffer();
     AttemptId sender = puller.getSender();
     ByteString payload = buffer.takePayload();
-    unconfirmedPolls.confirmSender(sender.getTask());
+    invalidateUnlessStreaming(puller);
     if (buffer.getReceivedCount() == 1) {
       consumedPullers.put(sender.getTask(), puller);
     }
@@ -266,7 +244,15 @@ final class Inbox {
     return new Reply.Message(senderName, sender.getNumber(), buffer.getReceivedCount(), payload);
   }
 
+  /** The messages of a live, open channel do not change the worker that it requires. */
+  private void invalidateUnlessStreaming(LogPuller puller) {
+    if (!puller.isStreaming()) {
+      requiredWorkers = null;
+    }
+  }
+
   private void handleProgress(LogPuller puller) {
+    invalidateUnlessStreaming(puller);
     if (!puller.getBuffer().isEmpty() && !withheldPullers.contains(puller)) {
       readyPullers.add(puller);
     }
@@ -278,10 +264,6 @@ final class Inbox {
               if (endEpoch.isAfter(lastEndEpoch)) {
                 lastEndEpoch = endEpoch;
               }
-              if (puller.getBuffer().isEmpty()) {
-                unconfirmedPolls.confirmSender(puller.getSender().getTask());
-              }
-              frozenSenders.clearFrozen(puller);
             });
     onDeliverable.run();
   }
@@ -291,6 +273,6 @@ final class Inbox {
     readyPullers.remove(puller);
     withheldPullers.remove(puller);
     endedSenders.remove(puller.getSender().getTask());
-    frozenSenders.clearFrozen(puller);
+    requiredWorkers = null;
   }
 }

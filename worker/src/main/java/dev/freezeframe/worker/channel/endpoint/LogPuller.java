@@ -10,7 +10,6 @@ import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,8 +49,8 @@ final class LogPuller {
   private int nextRecordBytes;
   private boolean hasReadSavedLog;
 
-  /** The size of the log, for as long as its sender reports that it is frozen. */
-  private OptionalLong frozenLogBytes = OptionalLong.empty();
+  /** Pulls do not wait at the sender, until an answer has had no backlog. */
+  private boolean isFindingLogEnd;
 
   private int creditBytes;
 
@@ -79,9 +78,9 @@ final class LogPuller {
     return source.hasLive() ? Optional.of(source.getLive()) : Optional.empty();
   }
 
-  /** Returns whether the sender has no worker, so that only the leader can end its silence. */
-  boolean isSenderUnassigned() {
-    return !source.hasLive() && !source.hasSaved();
+  /** Returns whether the sender is live, and has not closed the channel. */
+  boolean isStreaming() {
+    return source.hasLive() && !isFetched();
   }
 
   /**
@@ -126,19 +125,20 @@ final class LogPuller {
         : closeEpoch;
   }
 
-  /** Returns false only if the log is known to have no record that has yet to be fetched. */
+  /**
+   * Returns whether a record that the log had at {@link #findLogEnd} may have yet to be fetched.
+   */
   boolean mayHaveBacklog() {
     return state != State.STOPPED
-        && (source.hasLive() || source.hasSaved())
         && !isFetched()
-        && !frozenLogBytes.equals(OptionalLong.of(offset));
+        && (source.hasSaved() || (source.hasLive() && isFindingLogEnd));
   }
 
-  void handleFreezeNotice(ChannelData notice) {
-    frozenLogBytes =
-        notice.getSenderFrozen()
-            ? OptionalLong.of(notice.getOffset() + notice.getBacklogBytes())
-            : OptionalLong.empty();
+  void findLogEnd() {
+    isFindingLogEnd = true;
+    if (state == State.AWAITING_ANSWER && source.hasLive()) {
+      restartPull();
+    }
   }
 
   void setSource(ChannelSource newSource) {
@@ -170,15 +170,6 @@ final class LogPuller {
   void restartPull() {
     endPull(State.IDLE);
     pullIfIdle();
-  }
-
-  /**
-   * Repeats a pull that is waiting at the sender, which also tells whether that is still frozen.
-   */
-  void repeatWaitingPull() {
-    if (state == State.AWAITING_ANSWER && source.hasLive()) {
-      restartPull();
-    }
   }
 
   void pullIfIdle() {
@@ -225,6 +216,7 @@ final class LogPuller {
     offset += data.getRecords().size();
     fetchedCount += recordCount;
     backlogBytes = data.getBacklogBytes();
+    isFindingLogEnd &= !answersCurrentPull || backlogBytes > 0;
     nextRecordBytes = Math.min(data.getNextRecordBytes(), LogFormat.MAX_RECORD_BYTES);
     retryDelayMs = MIN_RETRY_DELAY_MS;
     if (data.hasCloseEpoch()) {
@@ -245,6 +237,7 @@ final class LogPuller {
     ChannelPull pull =
         createPull()
             .setMaxBytes(maxBytes)
+            .setImmediate(isFindingLogEnd)
             .setReceivedCount(buffer.getReceivedCount())
             .setReceivedBytes(buffer.getReceivedBytes())
             .build();

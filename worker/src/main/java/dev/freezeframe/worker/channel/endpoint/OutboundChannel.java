@@ -7,7 +7,6 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.channel.endpoint.PeerNetwork.PullOrigin;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +27,6 @@ final class OutboundChannel {
   private int receiverAttemptNumber = 1;
   private LogPosition consumedPosition = LogPosition.START;
   private boolean pullPending;
-  private OptionalInt frozenDistance = OptionalInt.empty();
-
   private boolean senderDisturbed;
   private boolean withheld;
   private boolean closedBeforeCommit;
@@ -94,9 +91,6 @@ final class OutboundChannel {
       }
       pullPending = !pull.getCancelled();
       servePull();
-      if (frozenDistance.isPresent()) {
-        sendFreezeNotice();
-      }
     }
   }
 
@@ -106,24 +100,6 @@ final class OutboundChannel {
 
   void withholdMessages() {
     withheld = true;
-  }
-
-  void setFrozenDistance(OptionalInt distance) {
-    frozenDistance = distance;
-    sendFreezeNotice();
-  }
-
-  /** Needs no lease, because a lapsed one is among the reasons for which a sender is stopped. */
-  private void sendFreezeNotice() {
-    Subscription current = subscription;
-    if (current != null
-        && !current.pull().getCancelled()
-        && !(frozenDistance.isPresent() && isClosed())) {
-      current
-          .origin()
-          .sendData(
-              PullAnswers.createFreezeNotice(current.pull(), frozenDistance, log.getSizeBytes()));
-    }
   }
 
   /** Frees the log and abandons the pull, including a read that is in progress. */
@@ -140,7 +116,7 @@ final class OutboundChannel {
     }
     ChannelPull pull = current.pull();
     long offset = pull.getOffset();
-    if (offset == log.getSizeBytes() && !isClosed()) {
+    if (offset == log.getSizeBytes() && !isClosed() && !pull.getImmediate()) {
       return;
     }
     pullPending = false;

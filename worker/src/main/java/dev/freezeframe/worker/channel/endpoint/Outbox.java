@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +40,6 @@ final class Outbox {
   private long unspilledBytes;
   private boolean spillInProgress;
   private boolean sealed;
-  private OptionalInt frozenDistance = OptionalInt.empty();
-
   private boolean disturbed;
 
   Outbox(
@@ -60,7 +57,6 @@ final class Outbox {
     OutboundChannel channel =
         new OutboundChannel(
             context, () -> copies.markChanged(receiver), onDisturbedReceiverReplaced);
-    channel.setFrozenDistance(frozenDistance);
     channels.put(receiver, channel);
     receiversByName.put(receiverName, receiver);
     channel.updateReceiver(receiverAttemptNumbers.getOrDefault(receiver, 1));
@@ -115,14 +111,6 @@ final class Outbox {
         channels.values().stream().filter(channel -> !channel.isClosed()).toList();
     openChannels.forEach(channel -> channel.closeBeforeCommit(epoch));
     return !openChannels.isEmpty();
-  }
-
-  /** Tells the receivers how far the nearest frozen task is. See {@link FreezeNotices}. */
-  void setFrozenDistance(OptionalInt distance) {
-    if (!distance.equals(frozenDistance)) {
-      frozenDistance = distance;
-      channels.values().forEach(channel -> channel.setFrozenDistance(distance));
-    }
   }
 
   /** Tells the receivers, with each later answer, that they are going to run again. */

@@ -6,11 +6,9 @@ import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 
 /**
  * Learns, for all receivers of one worker, when other workers were last reachable. A probe is a
@@ -18,12 +16,11 @@ import java.util.Set;
  * link the answer waits behind messages.
  */
 final class PeerProbes {
-  private static final long MIN_PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MIN_PROBE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final class Peer {
     final WorkerAddress worker;
     final ChannelPull probe;
-    final Set<Runnable> listeners = new LinkedHashSet<>();
     OptionalLong answerNanos = OptionalLong.empty();
     OptionalLong unansweredProbeNanos = OptionalLong.empty();
 
@@ -41,36 +38,29 @@ final class PeerProbes {
     this.context = context;
   }
 
-  boolean hasContactSince(WorkerAddress worker, long startNanos) {
+  /**
+   * Returns whether one of {@code workers} has been heard from since {@code startNanos}, or there
+   * is none. Otherwise probes them.
+   */
+  boolean probeAnyWorker(List<WorkerAddress> workers, long startNanos) {
+    for (WorkerAddress worker : workers) {
+      if (hasContactSince(worker, startNanos)) {
+        return true;
+      }
+    }
+    workers.forEach(this::probeWorker);
+    return workers.isEmpty();
+  }
+
+  private boolean hasContactSince(WorkerAddress worker, long startNanos) {
     Peer peer = peersByWorker.get(worker);
     return (peer != null && isAtOrAfter(peer.answerNanos, startNanos))
         || isAtOrAfter(context.network.findLastReadNanos(worker), startNanos);
   }
 
-  /** Probes {@code worker}, and runs {@code listener} at each answer until it is removed. */
-  void probeWorker(WorkerAddress worker, Runnable listener) {
-    peersByWorker.computeIfAbsent(worker, this::addPeer).listeners.add(listener);
-    probeWorker(worker);
-  }
-
-  void probeWorker(WorkerAddress worker) {
+  private void probeWorker(WorkerAddress worker) {
     Peer peer = peersByWorker.computeIfAbsent(worker, this::addPeer);
     if (!isAtOrAfter(peer.unansweredProbeNanos, context.getNanoTime() - MIN_PROBE_INTERVAL_NANOS)) {
-      sendProbe(peer);
-    }
-  }
-
-  void removeListener(WorkerAddress worker, Runnable listener) {
-    Peer peer = peersByWorker.get(worker);
-    if (peer != null) {
-      peer.listeners.remove(listener);
-    }
-  }
-
-  /** Repeats a probe that may have been lost with a connection. */
-  void repeatProbe(WorkerAddress worker) {
-    Peer peer = peersByWorker.get(worker);
-    if (peer != null && !peer.listeners.isEmpty()) {
       sendProbe(peer);
     }
   }
@@ -80,7 +70,6 @@ final class PeerProbes {
       Peer peer = peersBySerial.get((int) answer.getSerial());
       peer.answerNanos = OptionalLong.of(context.getNanoTime());
       peer.unansweredProbeNanos = OptionalLong.empty();
-      List.copyOf(peer.listeners).forEach(Runnable::run);
     }
   }
 

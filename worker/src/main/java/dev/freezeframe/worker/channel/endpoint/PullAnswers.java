@@ -6,7 +6,6 @@ import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.Epoch;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.OptionalInt;
 
 /** Builds the answer to a pull from the bytes of a log, wherever those are stored. */
 final class PullAnswers {
@@ -45,15 +44,6 @@ final class PullAnswers {
 
   static ChannelData createUnavailable(ChannelPull pull) {
     return createBuilder(pull).setUnavailable(true).build();
-  }
-
-  static ChannelData createFreezeNotice(
-      ChannelPull pull, OptionalInt frozenDistance, long logBytes) {
-    return createBuilder(pull)
-        .setBacklogBytes(Math.max(0, logBytes - pull.getOffset()))
-        .setSenderFrozen(frozenDistance.isPresent())
-        .setFrozenDistance(frozenDistance.orElse(0))
-        .build();
   }
 
   private static int getMaxBytes(ChannelPull pull) {

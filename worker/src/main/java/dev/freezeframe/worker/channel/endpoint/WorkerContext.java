@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 
 /** What the endpoints of one worker share. Its monitor is the lock of this package. */
@@ -25,14 +24,12 @@ final class WorkerContext {
   private final ControlThread timers;
   private final Map<WorkerAddress, Set<LogPuller>> pullersByWorker = new HashMap<>();
   private long leaseExpiryNanos;
-  private long leaseRenewalNanos;
 
   WorkerContext(ControlThread timers, PeerNetwork network, LogStorage storage) {
     this.timers = timers;
     this.network = network;
     this.storage = storage;
     this.leaseExpiryNanos = timers.getNanoTime();
-    this.leaseRenewalNanos = leaseExpiryNanos;
   }
 
   long getNanoTime() {
@@ -45,14 +42,6 @@ final class WorkerContext {
 
   void setLeaseExpiry(long expiryNanos) {
     leaseExpiryNanos = expiryNanos;
-    leaseRenewalNanos = getNanoTime();
-  }
-
-  /** Returns the time of the last renewal if a quarter of that lease has passed without another. */
-  OptionalLong findLeaderSilenceStartNanos() {
-    return getNanoTime() - leaseRenewalNanos > (leaseExpiryNanos - leaseRenewalNanos) / 4
-        ? OptionalLong.of(leaseRenewalNanos)
-        : OptionalLong.empty();
   }
 
   synchronized void runLocked(Runnable action) {

@@ -65,11 +65,13 @@ class ChannelFaultTest {
     String sender = FakeTask.getName(SENDERS.get(random.nextInt(SENDERS.size())));
     switch (random.nextInt(20)) {
       case 0, 1, 2, 3, 4 -> sendMessage(sender, random);
-      case 5, 6 ->
-          recordMessages(
-              receiver
-                  .call(new Request.Receive(1 + random.nextInt(4), OptionalLong.of(0)))
-                  .orElseThrow());
+      case 5, 6 -> {
+        receiver.runClockRound(true);
+        recordMessages(
+            receiver
+                .call(new Request.Receive(1 + random.nextInt(4), OptionalLong.of(0)))
+                .orElseThrow());
+      }
       case 7, 8, 9 -> {
         cluster.storage.failing = random.nextInt(10) == 0;
         removeRandom(cluster.storage.operations, random).ifPresent(Runnable::run);

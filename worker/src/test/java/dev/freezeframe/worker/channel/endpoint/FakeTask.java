@@ -16,6 +16,7 @@ import dev.freezeframe.protocol.SavedChannel;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.worker.attempt.CopyBudget;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,12 +32,18 @@ import java.util.Set;
  * task.
  */
 final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
+  static final Duration ROUND_INTERVAL = Duration.ofSeconds(1);
+
   final Endpoint endpoint;
   final ChannelHub hub;
   final Queue<Reply> replies = new ArrayDeque<>();
   final Map<String, Runnable> reportedSafepoints = new LinkedHashMap<>();
   final List<Epoch> blockedStepEpochs = new ArrayList<>();
 
+  /** Whether a round of the clock runs whenever the endpoint asks for one. */
+  boolean hasRoundsOnRequest = true;
+
+  int requestedRoundCount;
   boolean callHeld;
   boolean disturbed;
   boolean keptDisturbed;
@@ -71,6 +78,7 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
     endpoint = hub.createEndpoint(attempt, this);
     endpoint.openChannels(toNames(senders), toNames(receivers));
     endpoint.markLaunched();
+    endpoint.startClock(ROUND_INTERVAL, /* holdsWhenAhead= */ true);
     resume(new Epoch(1));
     assertThat(call(new Request.Connect(true))).contains(Reply.Status.OK);
   }
@@ -107,6 +115,19 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   @Override
   public void onCallHeld(boolean held) {
     callHeld = held;
+  }
+
+  @Override
+  public void onClockRoundNeeded() {
+    requestedRoundCount++;
+    if (hasRoundsOnRequest) {
+      cluster.frames.add(() -> runClockRound(true));
+    }
+  }
+
+  void runClockRound(boolean isHealthy) {
+    endpoint.beginClockRound();
+    endpoint.endClockRound(isHealthy ? Long.MAX_VALUE : 0);
   }
 
   @Override
@@ -147,6 +168,7 @@ final class FakeTask implements TaskConnection, TaskEndpoint.Listener {
   /** Receives with a timeout of zero, once all pending events have run. */
   Reply receiveNow() {
     cluster.runPendingEvents();
+    runClockRound(true);
     return call(new Request.Receive(TaskLimits.MAX_BATCH_COUNT, OptionalLong.of(0))).orElseThrow();
   }
 

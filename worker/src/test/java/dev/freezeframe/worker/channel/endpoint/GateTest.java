@@ -74,14 +74,14 @@ class GateTest {
   @Test
   void receiveTimeoutExcludesFrozenTime() {
     task.call(new Request.Receive(1, OptionalLong.of(Duration.ofSeconds(100).toNanos())));
-    cluster.advanceTime(Duration.ofSeconds(30));
+    runClockRounds(30);
     task.freeze(new Epoch(2));
     cluster.advanceTime(Duration.ofHours(1));
     task.resume(new Epoch(3));
-    cluster.advanceTime(Duration.ofSeconds(69));
+    runClockRounds(69);
     assertThat(task.replies).isEmpty();
 
-    cluster.advanceTime(Duration.ofSeconds(5));
+    runClockRounds(1);
     assertThat(task.replies).containsExactly(Reply.Status.TIMEOUT);
     assertThat(task.endpoint.getReceiveWaitNanos()).isEqualTo(Duration.ofSeconds(100).toNanos());
   }
@@ -147,5 +147,12 @@ class GateTest {
   private void requestSafepoint() {
     task.endpoint.closeGate();
     task.endpoint.awaitSafepoint(() -> atSafepoint.set(true));
+  }
+
+  private void runClockRounds(int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.advanceTime(FakeTask.ROUND_INTERVAL);
+      task.runClockRound(true);
+    }
   }
 }

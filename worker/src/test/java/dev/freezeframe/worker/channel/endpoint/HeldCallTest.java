@@ -5,16 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.freezeframe.protocol.Epoch;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The calls that a pause holds without stopping their process. */
 class HeldCallTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
-  private static final Request RECEIVE = new Request.Receive(1, OptionalLong.of(TIMEOUT.toNanos()));
 
   private final FakeCluster cluster = new FakeCluster();
   private final FakeTask sender = new FakeTask(cluster, 0, 1, List.of(), List.of(1));
@@ -24,78 +20,6 @@ class HeldCallTest {
   void connectChannel() {
     receiver.setLiveSource(sender);
     cluster.runPendingEvents();
-  }
-
-  @Test
-  void receiveTimeoutExcludesTheTimeForWhichOnlyTheSenderIsFrozen() {
-    receiver.call(RECEIVE);
-    sender.freeze(new Epoch(2));
-
-    advanceTime(TIMEOUT.multipliedBy(2));
-    assertThat(receiver.replies).isEmpty();
-    assertThat(receiver.callHeld).isTrue();
-
-    sender.resume(new Epoch(3));
-    advanceTime(TIMEOUT.dividedBy(2));
-    assertThat(receiver.replies).isEmpty();
-    assertThat(receiver.callHeld).isFalse();
-
-    advanceTime(TIMEOUT);
-    assertThat(receiver.replies).containsExactly(Reply.Status.TIMEOUT);
-  }
-
-  /** The relay and the collector form a cycle, whose notices must end with the source's. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void frozenTimePassesThroughARelay(boolean isResumeLate) {
-    FakeTask source = new FakeTask(cluster, 2, 1, List.of(), List.of(3));
-    FakeTask relay = new FakeTask(cluster, 3, 1, List.of(2, 4), List.of(4));
-    FakeTask collector = new FakeTask(cluster, 4, 1, List.of(3), List.of(3));
-    relay.setLiveSource(source);
-    relay.setLiveSource(collector);
-    collector.setLiveSource(relay);
-    cluster.runPendingEvents();
-    collector.call(RECEIVE);
-    source.freeze(new Epoch(2));
-    if (isResumeLate) {
-      List.of(relay, collector).forEach(task -> task.freeze(new Epoch(2)));
-      advanceTime(TIMEOUT);
-      List.of(relay, collector).forEach(task -> task.resume(new Epoch(3)));
-    }
-
-    advanceTime(TIMEOUT.multipliedBy(2));
-    assertThat(collector.replies).isEmpty();
-    assertThat(collector.callHeld).isTrue();
-    assertThat(Duration.ofNanos(collector.endpoint.getFrozenSenderNanos()))
-        .isBetween(TIMEOUT.multipliedBy(2).minusMillis(500), TIMEOUT.multipliedBy(2));
-
-    source.resume(new Epoch(3));
-    advanceTime(TIMEOUT.plusMillis(100));
-    assertThat(collector.replies).containsExactly(Reply.Status.TIMEOUT);
-    assertThat(collector.callHeld).isFalse();
-  }
-
-  @Test
-  void receiveTimeoutExcludesTheTimeForWhichALapsedLeaseHasStoppedTheSender() {
-    receiver.call(RECEIVE);
-    sender.hub.extendLease(Long.MIN_VALUE / 2);
-    sender.endpoint.closeGate();
-
-    advanceTime(TIMEOUT.multipliedBy(2));
-
-    assertThat(receiver.replies).isEmpty();
-  }
-
-  @Test
-  void frozenSenderThatFailsSuspendsNoTimeout() {
-    receiver.call(RECEIVE);
-    sender.freeze(new Epoch(2));
-    advanceTime(TIMEOUT);
-
-    sender.destroy();
-    advanceTime(TIMEOUT.multipliedBy(2));
-
-    assertThat(receiver.replies).containsExactly(Reply.Status.TIMEOUT);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package dev.freezeframe.worker.attempt;
+package dev.freezeframe.protocol;
 
 import java.util.function.LongSupplier;
 
