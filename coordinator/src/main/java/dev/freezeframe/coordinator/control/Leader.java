@@ -215,6 +215,11 @@ final class Leader {
     }
 
     @Override
+    public boolean hasUnreachablePeer(WorkerId worker) {
+      return scheduler.hasUnreachablePeer(worker);
+    }
+
+    @Override
     public long getLogTimeMs() {
       return logTimeMs.getAsLong();
     }

@@ -14,10 +14,13 @@ import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The clock on which the channel timeouts of one run are measured. It advances in <em>rounds</em>.
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>No condition depends on the progress of a task, which may itself wait for a timeout.
  */
 final class RunClock {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunClock.class);
+
   /** What a clock needs from the rest of the leader. */
   interface Ports {
     boolean isLive(WorkerId worker);
@@ -46,6 +51,9 @@ final class RunClock {
     /** Returns whether a fault or a restart keeps one of {@code tasks} from being assigned. */
     boolean hasDelayedTask(Run run, BitSet tasks);
 
+    /** Returns whether {@code worker} cannot connect to another worker that has a session. */
+    boolean hasUnreachablePeer(WorkerId worker);
+
     long getLogTimeMs();
   }
 
@@ -61,7 +69,11 @@ final class RunClock {
     long runningNanos;
 
     OptionalLong answeredNanos = OptionalLong.empty();
-    boolean isImpaired;
+
+    /** Why the time before and after this round does not count, however prompt it is. */
+    Optional<String> impairment = Optional.empty();
+
+    Optional<WorkerId> lastAnsweringWorker = Optional.empty();
     boolean hasTransfer;
 
     Round(ClockUpdate announcement, long startNanos) {
@@ -157,7 +169,12 @@ final class RunClock {
     if (round != null
         && round.announcement.getRound() == answer.getRound()
         && round.unansweredWorkers.remove(worker)) {
-      round.isImpaired |= answer.getImpaired();
+      round.lastAnsweringWorker = Optional.of(worker);
+      if (answer.getStoppedByDebugger()) {
+        round.impairment = Optional.of("a debugger has stopped a task on " + worker.value());
+      } else if (answer.getTransferring() && ports.hasUnreachablePeer(worker)) {
+        round.impairment = Optional.of(worker.value() + " cannot connect to another worker");
+      }
       round.hasTransfer |= answer.getTransferring();
       reconcile();
     }
@@ -213,7 +230,9 @@ final class RunClock {
             lastStartNanos);
     next.runningNanos = runningTime.getElapsedNanos() - lastRunningNanos;
     lastRunningNanos += next.runningNanos;
-    next.isImpaired = ports.hasDelayedTask(run, upstreamTasks);
+    if (ports.hasDelayedTask(run, upstreamTasks)) {
+      next.impairment = Optional.of("a sender or its ancestor waits for a worker or for its rerun");
+    }
     next.requesters.addAll(nextRequesters);
     nextRequesters.clear();
     run.getWorkers().stream().filter(ports::isLive).forEach(next.unansweredWorkers::add);
@@ -234,8 +253,11 @@ final class RunClock {
             2 * Math.min(durationNanos, toleranceNanos), minToleranceNanos, 3 * intervalNanos);
 
     boolean wasAdvancing = lastResult.getMaxCreditNanos() > 0;
-    boolean advances = promptRoundCount >= 2 && !ended.isImpaired && !wasImpaired;
-    wasImpaired = ended.isImpaired;
+    boolean advances = promptRoundCount >= 2 && ended.impairment.isEmpty() && !wasImpaired;
+    wasImpaired = ended.impairment.isPresent();
+    if (wasAdvancing && !advances) {
+      logStop(ended, durationNanos);
+    }
     ClockResult.Builder result = ClockResult.newBuilder().setRound(ended.announcement.getRound());
     if (advances) {
       // The margin covers the drift of a worker's clock and the jitter of the announcements.
@@ -249,6 +271,17 @@ final class RunClock {
     ClockUpdate update = createUpdate().build();
     ended.requesters.addAll(advances == wasAdvancing ? nextRequesters : run.getWorkers());
     ended.requesters.forEach(worker -> ports.sendUpdate(worker, update));
+  }
+
+  private void logStop(Round ended, long durationNanos) {
+    LOGGER.info(
+        "the clock of run {} stands still: {}",
+        run.getId(),
+        ended.impairment.orElse(
+            "a round took %d ms, and the last worker to answer was %s"
+                .formatted(
+                    Duration.ofNanos(durationNanos).toMillis(),
+                    ended.lastAnsweringWorker.map(WorkerId::value).orElse("none"))));
   }
 
   private ClockUpdate.Builder createUpdate() {

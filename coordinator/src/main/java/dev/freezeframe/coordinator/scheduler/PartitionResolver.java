@@ -91,6 +91,10 @@ final class PartitionResolver {
     partitions.removeWorker(worker);
   }
 
+  boolean hasReport(WorkerId worker) {
+    return partitions.hasReport(worker);
+  }
+
   /** Returns an immutable map from each worker to those to which it cannot connect. */
   Map<WorkerId, List<WorkerId>> getUnreachablePeers() {
     return unreachablePeers;

@@ -56,6 +56,10 @@ final class Partitions {
     return !outageStartNanos.isEmpty();
   }
 
+  boolean hasReport(WorkerId worker) {
+    return !outageStartNanos.getOrDefault(worker, Map.of()).isEmpty();
+  }
+
   Set<Link> findBrokenLinks(long nowNanos) {
     Set<Link> links = new LinkedHashSet<>();
     outageStartNanos.forEach(

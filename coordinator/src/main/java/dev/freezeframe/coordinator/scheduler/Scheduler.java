@@ -386,6 +386,11 @@ public final class Scheduler implements StateListener, SessionListener {
     return schedule != null && schedule.hasDelayedTask(tasks, this::doReceiversHoldMemory);
   }
 
+  /** Returns whether {@code worker} cannot connect to another worker that has a session. */
+  public boolean hasUnreachablePeer(WorkerId worker) {
+    return partitions.hasReport(worker);
+  }
+
   private boolean doReceiversHoldMemory() {
     return schedules.values().stream()
         .filter(schedule -> schedule.getRun().getGraph().hasChannels())

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.UnreachablePeers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -118,6 +119,37 @@ final class RunClockTest {
     ring.startRun();
 
     assertThat(ring.finishRun()).containsOnly(1);
+  }
+
+  /** A worker keeps trying to connect to a dead one for minutes. */
+  @Test
+  void connectionToAFencedWorkerDoesNotStopTheClockDuringAFetch() {
+    SimulatedWorker deadWorker = List.copyOf(simulation.getWorkers()).getLast();
+    UnreachablePeers report =
+        UnreachablePeers.newBuilder().addWorkers(deadWorker.getAddress()).build();
+    deadWorker.getProcess().stall(Duration.ofMinutes(10));
+    simulation.runFor(Scenario.BEYOND_FENCE_TIMEOUT);
+    simulation.fetchBlockedTasks.add(0);
+    startIdleChannel(Duration.ofSeconds(2), /* repeatCount= */ 1);
+
+    scenario.getWorkerOf(0).setUnreachablePeers(report);
+
+    assertTimeoutExpiresAfter(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void clockStandsStillWhileAFetchingWorkerCannotConnectToALiveOne() {
+    SimulatedWorker holder = List.copyOf(simulation.getWorkers()).getLast();
+    simulation.fetchBlockedTasks.add(0);
+    startIdleChannel(Duration.ofSeconds(2), /* repeatCount= */ 1);
+
+    scenario
+        .getWorkerOf(0)
+        .setUnreachablePeers(UnreachablePeers.newBuilder().addWorkers(holder.getAddress()).build());
+    simulation.runFor(Duration.ofMillis(2500));
+    scenario.getWorkerOf(0).setUnreachablePeers(UnreachablePeers.getDefaultInstance());
+
+    assertTimeoutExpiresAfter(Duration.ofMillis(500));
   }
 
   @Test

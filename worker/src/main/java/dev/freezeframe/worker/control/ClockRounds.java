@@ -26,7 +26,7 @@ final class ClockRounds {
     final long startNanos;
     final List<Attempt> attempts;
     final List<Attempt> uncheckedAttempts;
-    boolean isImpaired;
+    boolean hasSeenDebuggerStop;
 
     Round(ClockUpdate announcement, long startNanos, Collection<Attempt> attempts) {
       this.announcement = announcement;
@@ -87,7 +87,7 @@ final class ClockRounds {
     }
     long waitedNanos = thread.getNanoTime() - checked.startNanos;
     long tickNanos = run.getTickInterval().toNanos();
-    checked.isImpaired |= checked.uncheckedAttempts.stream().anyMatch(Attempt::isStoppedByDebugger);
+    checked.hasSeenDebuggerStop |= checked.uncheckedAttempts.stream().anyMatch(Attempt::isStoppedByDebugger);
     // Most transfers end that soon. For the others the leader has to hear from the whole cluster.
     boolean awaitsTransfers = waitedNanos < tickNanos / 8;
     checked.uncheckedAttempts.removeIf(
@@ -108,7 +108,6 @@ final class ClockRounds {
         .addClockAnswers(
             createAnswer(checked.announcement)
                 .setTransferring(isTransferring)
-                .setImpaired(
-                    checked.isImpaired || (isTransferring && session.hasUnreachablePeers())));
+                .setStoppedByDebugger(checked.hasSeenDebuggerStop));
   }
 }

@@ -209,10 +209,6 @@ final class LeaderSession {
     unreachablePeers = peers;
   }
 
-  boolean hasUnreachablePeers() {
-    return unreachablePeers.getWorkersCount() > 0;
-  }
-
   /** While it is false, the worker neither renews its lease nor accepts a new session. */
   void setRequestsLease(boolean requests) {
     requestsLease = requests;
