@@ -87,7 +87,8 @@ final class ClockRounds {
     }
     long waitedNanos = thread.getNanoTime() - checked.startNanos;
     long tickNanos = run.getTickInterval().toNanos();
-    checked.hasSeenDebuggerStop |= checked.uncheckedAttempts.stream().anyMatch(Attempt::isStoppedByDebugger);
+    checked.hasSeenDebuggerStop |=
+        checked.uncheckedAttempts.stream().anyMatch(Attempt::isStoppedByDebugger);
     // Most transfers end that soon. For the others the leader has to hear from the whole cluster.
     boolean awaitsTransfers = waitedNanos < tickNanos / 8;
     checked.uncheckedAttempts.removeIf(

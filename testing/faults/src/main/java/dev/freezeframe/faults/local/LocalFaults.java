@@ -8,6 +8,7 @@ import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.scenario.Faults;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -53,6 +54,15 @@ public final class LocalFaults implements Faults {
                 .appendEvent(
                     new Outage(machine, Interval.since(startMs), /* isPartition= */ true)));
     isolationStartMsByMachine.clear();
+  }
+
+  @Override
+  public void prepareBursts(List<String> machines) throws IOException {
+    for (String machine : machines) {
+      Path request = cluster.getDirectory().getRecordDirectory(machine).resolve("prepare-burst");
+      Files.createFile(request);
+      Driver.waitUntil("a task has deleted " + request, () -> Files.notExists(request));
+    }
   }
 
   @Override

@@ -13,7 +13,13 @@ public interface Faults {
 
   void healPartitions() throws IOException;
 
-  /** Makes one task on each of {@code machines} send a burst, and waits until it has been sent. */
+  /** Makes one task on each of {@code machines} go on sending without calling {@code receive}. */
+  void prepareBursts(List<String> machines) throws IOException;
+
+  /**
+   * Makes the prepared task on each of {@code machines} send a burst, and waits until it has been
+   * sent.
+   */
   void requestBursts(List<String> machines) throws IOException, InterruptedException;
 
   /** Kills the process of a replica and starts it again. */

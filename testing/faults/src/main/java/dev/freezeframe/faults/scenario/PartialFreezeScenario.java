@@ -30,6 +30,7 @@ final class PartialFreezeScenario extends Scenario {
             .flatMap(machine -> tasksByMachine.getOrDefault(machine, Set.of()).stream())
             .collect(toSet());
 
+    faults.prepareBursts(machines);
     faults.isolateMachines(machines);
     run.executeCommand(CommandKind.PAUSE);
     faults.requestBursts(machines);

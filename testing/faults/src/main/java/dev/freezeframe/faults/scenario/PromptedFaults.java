@@ -29,6 +29,14 @@ public final class PromptedFaults implements Faults {
   }
 
   @Override
+  public void prepareBursts(List<String> machines) throws IOException {
+    requestFault(
+        "create the file 'prepare-burst' in the record directory of "
+            + String.join(", ", machines)
+            + " and wait until it is deleted");
+  }
+
+  @Override
   public void requestBursts(List<String> machines) throws IOException {
     requestFault(
         "create the file 'burst' in the record directory of "

@@ -278,9 +278,14 @@ static void send_to_all(int message_count, int size_bytes) {
   }
 }
 
-/* The one task of the machine that succeeds in deleting the file `burst` sends the burst. */
+/* The one task of the machine that succeeds in deleting the file `prepare-burst` sends the burst
+ * once the file `burst` exists. It makes no receive until then, which a partition would block. */
 static void send_burst_if_requested(void) {
-  if (receiver_count == 0 || unlinkat(record_directory, "burst", 0) != 0) return;
+  if (receiver_count == 0 || unlinkat(record_directory, "prepare-burst", 0) != 0) return;
+  while (unlinkat(record_directory, "burst", 0) != 0) {
+    usleep(tick_ms * 1000);
+    send_to_all(1, MESSAGE_BYTES);
+  }
   for (int count = 0; count < BURST_MESSAGE_COUNT; count += batch_size) {
     send_to_all(batch_size, BURST_MESSAGE_BYTES);
   }
