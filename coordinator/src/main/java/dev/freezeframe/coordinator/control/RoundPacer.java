@@ -8,7 +8,11 @@ import java.util.Map;
 /** Spaces the early rounds of all {@link RunClock}s, so that together they send few frames. */
 final class RoundPacer {
   private static final int MAX_WORKERS_PER_INTERVAL = 2000;
-  private static final int MAX_ROUNDS_PER_INTERVAL = 50;
+
+  /**
+   * A timeout asks for its round that long ahead, so more rounds would not make it more punctual.
+   */
+  private static final int MAX_ROUNDS_PER_INTERVAL = 20;
 
   private final ControlThread thread;
   private final long intervalNanos;
@@ -31,10 +35,6 @@ final class RoundPacer {
     return intervalNanos;
   }
 
-  long getMinSpacingNanos() {
-    return intervalNanos / MAX_ROUNDS_PER_INTERVAL;
-  }
-
   /** Returns how long after its previous round {@code run} may begin an early one. */
   long computeSpacingNanos(String run, int runWorkerCount) {
     long ageNanos = thread.getNanoTime() - windowStartNanos;
@@ -49,7 +49,7 @@ final class RoundPacer {
     }
     return Math.clamp(
         intervalNanos / MAX_WORKERS_PER_INTERVAL * Math.max(workerCount, previousWorkerCount),
-        getMinSpacingNanos(),
+        intervalNanos / MAX_ROUNDS_PER_INTERVAL,
         intervalNanos);
   }
 }

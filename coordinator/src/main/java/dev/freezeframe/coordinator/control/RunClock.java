@@ -75,6 +75,7 @@ final class RunClock {
 
     Optional<WorkerId> lastAnsweringWorker = Optional.empty();
     boolean hasTransfer;
+    boolean isLogged;
 
     Round(ClockUpdate announcement, long startNanos) {
       this.announcement = announcement;
@@ -88,6 +89,7 @@ final class RunClock {
   private final Ports ports;
   private final long intervalNanos;
   private final long minToleranceNanos;
+  private final long pollNanos;
 
   /** The senders, and the tasks on which they depend. A graph gains none later. */
   private final BitSet upstreamTasks = new BitSet();
@@ -117,6 +119,7 @@ final class RunClock {
     this.pacer = pacer;
     this.intervalNanos = pacer.getIntervalNanos();
     this.minToleranceNanos = intervalNanos / 4;
+    this.pollNanos = intervalNanos / 50;
     this.toleranceNanos = minToleranceNanos;
     this.runningTime = new Stopwatch(thread::getNanoTime);
     this.lastStartNanos = thread.getNanoTime();
@@ -144,7 +147,7 @@ final class RunClock {
     runningTime.setRunning(isRunning);
     if (isRunning) {
       // A timer keeps the next round behind the directive.
-      armTimer(pacer.getMinSpacingNanos());
+      armTimer(pollNanos);
     }
   }
 
@@ -188,7 +191,7 @@ final class RunClock {
     if (round != null && !round.unansweredWorkers.isEmpty()) {
       armTimer(minToleranceNanos);
     } else if (round != null && !tryCompleteRound(round)) {
-      armTimer(pacer.getMinSpacingNanos());
+      armTimer(pollNanos);
     } else if (round != null) {
       endRound(round);
       reconcile();
@@ -255,7 +258,7 @@ final class RunClock {
     boolean wasAdvancing = lastResult.getMaxCreditNanos() > 0;
     boolean advances = promptRoundCount >= 2 && ended.impairment.isEmpty() && !wasImpaired;
     wasImpaired = ended.impairment.isPresent();
-    if (wasAdvancing && !advances) {
+    if (wasAdvancing && !advances && !ended.isLogged) {
       logStop(ended, durationNanos);
     }
     ClockResult.Builder result = ClockResult.newBuilder().setRound(ended.announcement.getRound());
@@ -271,6 +274,19 @@ final class RunClock {
     ClockUpdate update = createUpdate().build();
     ended.requesters.addAll(advances == wasAdvancing ? nextRequesters : run.getWorkers());
     ended.requesters.forEach(worker -> ports.sendUpdate(worker, update));
+  }
+
+  private void logIfOverdue(Round pending) {
+    if (!pending.isLogged && thread.getNanoTime() - pending.startNanos > 3 * intervalNanos) {
+      pending.isLogged = true;
+      LOGGER.info(
+          "the clock of run {} stands still: a round waits for {}",
+          run.getId(),
+          pending.unansweredWorkers.stream()
+              .map(WorkerId::value)
+              .findFirst()
+              .orElse(pending.answeredNanos.isEmpty() ? "a commit" : "the lease requests"));
+    }
   }
 
   private void logStop(Round ended, long durationNanos) {
@@ -302,6 +318,7 @@ final class RunClock {
             if (round != null) {
               round.unansweredWorkers.removeIf(
                   worker -> !ports.isLive(worker) || !run.getWorkers().contains(worker));
+              logIfOverdue(round);
             }
             reconcile();
           }

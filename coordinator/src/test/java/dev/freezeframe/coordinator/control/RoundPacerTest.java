@@ -12,14 +12,14 @@ class RoundPacerTest {
 
   @Test
   void spacingGrowsWithTheWorkersOfAllRunsThatNeedEarlyRounds() {
-    assertThat(computeSpacing("r-1", 10)).hasMillis(20);
+    assertThat(computeSpacing("r-1", 10)).hasMillis(50);
     assertThat(computeSpacing("r-2", 190)).hasMillis(100);
     assertThat(computeSpacing("r-1", 10)).hasMillis(100);
     assertThat(computeSpacing("r-3", 5000)).hasMillis(1000);
 
     thread.advanceTime(Duration.ofSeconds(3));
 
-    assertThat(computeSpacing("r-1", 10)).hasMillis(20);
+    assertThat(computeSpacing("r-1", 10)).hasMillis(50);
   }
 
   private Duration computeSpacing(String run, int workerCount) {

@@ -135,8 +135,10 @@ final class CallDispatcher {
 
   void onClockRoundEnded() {
     hasRequestedRound = false;
-    if (isReceiving()) {
+    if (clock.isWaiting()) {
       dispatchCalls();
+    } else {
+      reportHeldCalls();
     }
   }
 
