@@ -76,6 +76,32 @@ final class RunClockTest {
     assertTimeoutExpiresAfter(Duration.ofMillis(700));
   }
 
+  /** The collector reaches the relay, and the source has lost either its lease or the relay. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeoutExcludesAnOutageUpstreamOfARelay(boolean isLeaseLapsed) {
+    scenario.addTask(CONNECT, computeFor(1000)).addReceivers(2);
+    scenario.addTask(CONNECT, receiveWithin(Duration.ofSeconds(2)));
+    scenario.addTask(CONNECT, DRAIN).addReceivers(1);
+    scenario.startRun();
+    String sourceWorker = scenario.getWorkerOf(0).getId();
+    assertThat(sourceWorker)
+        .isNotIn(scenario.getWorkerOf(1).getId(), scenario.getWorkerOf(2).getId());
+
+    if (isLeaseLapsed) {
+      simulation
+          .getCoordinators()
+          .forEach(replica -> simulation.network.holdFrames(replica.getId(), sourceWorker));
+    } else {
+      simulation.network.holdFrames(sourceWorker, scenario.getWorkerOf(2).getId());
+    }
+    simulation.runFor(ClusterShape.FENCE_TIMEOUT.minusMillis(500));
+    assertThat(scenario.getAttempt(1).heldCallCount).isPositive();
+    simulation.network.removeFaults();
+
+    assertTimeoutExpiresAfter(Duration.ofMillis(700));
+  }
+
   @Test
   void timeoutExcludesTheTimeForWhichADebuggerStopsAProducer() {
     scenario.addTask(computeFor(100));
