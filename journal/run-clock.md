@@ -33,7 +33,7 @@ All figures are simulated, with leases of a fifth of the default.
 
 ## Results
 
-All of these are simulated. Nothing was measured on real processes.
+These are simulated.
 
 | Check | Result |
 | --- | --- |
@@ -54,6 +54,31 @@ All of these are simulated. Nothing was measured on real processes.
 | `rerunThatWaitsForItsPoolDoesNotHoldAReceiverOnItsCycle` | Asserted the known issue's cause. It now requires that the cycle ends although the hold disturbs it. |
 | The unit tests of notices and unconfirmed polls | Replaced by `ReceiveTimeoutTest` and `RunClockTest`. |
 | The simulator's rule that a poller which had missed a sender for 2 s must not succeed | Replaced by `TimeoutChecker`, which covers all timeouts and allows 0.9 s. |
+
+## Review on real processes
+
+One machine with 32 cores, shared with other work at a load of 60 to 180, without start-up caches. "Before" has virtual time and the 14 causes.
+
+| Load | Before | With the clock |
+| --- | --- | --- |
+| `all-live`, 3,000 tasks with `flink_cut` on 8 cores, one run each: all tasks live after | 8.0 s | 8.3 s |
+| Its freeze, p50 and maximum of 20 | 470, 1,299 ms | 420, 1,350 ms |
+| Its attempts that were discarded | 0 | 0, although the clock stood still six times |
+| 1,000 tasks that each wait 100 ms again and again, on 8 workers, three runs each: timeouts per task and second | 9.8, 9.6, 9.8 | 9.6, 9.7, 9.7 |
+| Their freeze, p50 of 25 | 154, 83, 123 ms | 126, 105, 94 ms |
+| Cores of the workers | 1.3, 1.6, 1.3 | 1.9, 1.9, 2.0 |
+| Cores of the leader, in its first 30 s | 0.08, 0.08, 0.07 | 0.45, 0.33, 0.33 |
+
+A ring of nine Python tasks that send every 0.2 s and give up after 5 s, by one timeout, 100 short ones or 100 polls, never gave up in two runs with
+18 faults of up to 6.5 s: stalled and killed workers and leaders, pauses that one worker missed, and restarts. On a worker that was not stalled, a task's own clock saw at most 4.1 s between two messages.
+
+| Finding | Change |
+| --- | --- |
+| 107 of the 3,000 receivers hung after 20 pauses. A thaw of over 100 ms let the held call stop its task again, so the thaw was never reported and the gate never opened. The round that waited for it then held all other receivers. | A stop for a held call counts as a thaw. The leader logs what a stopped clock waits for. |
+| A worker keeps its connection to a dead one for 10 minutes, and each of its long transfers impaired the rounds for that time. | The leader judges that, since it knows the live workers. |
+| 50 early rounds per second took the workers of the 1,000 tasks to 2.8 cores. | 20 rounds, which is as punctual, and a round dispatches only the calls that wait for it. |
+| The tasks of F1 poll between their sends, so in the partition they waited and queued 1 message instead of 60,000. | The task that sends a burst makes no `receive` from before the partition until the burst. The limits are the same. |
+| The deleted tests of a relay and a lapsed lease had no successor. | `RunClockTest` has both. |
 
 ## Costs
 
