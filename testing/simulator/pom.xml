@@ -24,6 +24,10 @@
       <artifactId>freezeframe-worker</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-workflow</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the keys of one task. */
 final class TaskReader {
   private static final String TASK_KEYS =
-      "run, inputs, outputs, needs, sends_to, env, host_paths, timeout, retries, cache, on_pause, resources or estimated_duration";
+      "run, inputs, outputs, needs, sends_to, env, host_paths, timeout, retries, cache, speculate, on_pause, resources or estimated_duration";
 
   private final FieldReader reader;
   private final Set<String> taskIds;
@@ -42,6 +42,8 @@ final class TaskReader {
         case "cache" -> readOptional(field, TaskReader::parseBoolean).ifPresent(plan::setCacheable);
         case "on_pause" ->
             readOptional(field, TaskReader::parseOnPause).ifPresent(plan::setOnPause);
+        case "speculate" ->
+            readOptional(field, TaskReader::parseBoolean).ifPresent(plan::setSpeculate);
         case "resources" -> plan.setRequirements(readRequirements(field));
         case "inputs", "needs", "sends_to" -> {}
         default -> throw reader.createUnknownKeyError(field, TASK_KEYS);

@@ -114,7 +114,10 @@ public final class AttemptManager {
 
   public void applyFinished(Run run, AttemptFinished finished, long timeMs) {
     int task = finished.getAttempt().getTask();
-    run.checkCurrent(finished.getAttempt(), TaskState.Phase.ASSIGNED);
+    boolean isDuplicate = run.isDuplicate(finished.getAttempt());
+    if (!isDuplicate) {
+      run.checkCurrent(finished.getAttempt(), TaskState.Phase.ASSIGNED);
+    }
     if (finished.getEpoch() != run.getHeader().getEpoch()
         || TaskStates.isSuspended(run.getTask(task))
         || !RunStates.mayAdvance(run.getHeader(), task)) {
@@ -128,9 +131,19 @@ public final class AttemptManager {
     }
     AttemptResult result =
         WriteConflicts.keepRepeatedFailure(run.getTask(task), finished.getResult());
+    if (isDuplicate) {
+      if (!isSavedSuccess(result, run.getTask(task).getDuplicate())) {
+        SpeculationManager.discardDuplicate(run, task);
+        return;
+      }
+      SpeculationManager.promoteDuplicate(
+          run, task, AttemptState.SupersessionCause.OVERTAKEN, cluster);
+    }
     if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
+      SpeculationManager.discardDuplicate(run, task);
       storeFailure(run, task, retainLiveHolders(result), timeMs);
-    } else if (isDurable(result.getSaved()) && !usesDrainedPeer(run, task, result.getSaved())) {
+    } else if (isSavedSuccess(result, run.getTask(task).getCurrent())) {
+      SpeculationManager.discardDuplicate(run, task);
       if (needsReadCheck(run, task, result)) {
         storeUncheckedSuccess(run, task, result);
       } else {
@@ -200,9 +213,15 @@ public final class AttemptManager {
                             .setEndedAtRunningTimeMs(cluster.getRunningTimeMs(run)))));
   }
 
+  private boolean isSavedSuccess(AttemptResult result, AttemptState attempt) {
+    return result.getTermination().getCause() == Termination.Cause.SUCCESS
+        && isDurable(result.getSaved())
+        && !usesDrainedPeer(attempt, result.getSaved());
+  }
+
   /** The drain of the producer's own machine waits for the attempt, but that of a peer does not. */
-  private boolean usesDrainedPeer(Run run, int task, SavedBundle saved) {
-    String producerMachine = getMachine(WorkerId.of(run.getTask(task).getCurrent().getWorker()));
+  private boolean usesDrainedPeer(AttemptState attempt, SavedBundle saved) {
+    String producerMachine = getMachine(WorkerId.of(attempt.getWorker()));
     return !cluster.isRecordBefore(3)
         && saved.getHoldersList().stream()
             .filter(holder -> cluster.isLive(holder) && cluster.isDrained(WorkerId.of(holder)))

@@ -48,6 +48,9 @@ public final class BreakpointManager {
                   .setLastBreakpointId(id)
                   .addBreakpoints(command.getBreakpoint().toBuilder().setId(id))
                   .setDirectiveVersion(header.getDirectiveVersion() + 1));
+          SpeculationManager.discardDuplicates(
+              run,
+              task -> RunStates.hasBreakpoint(run.getHeader(), run.getGraph().getTaskName(task)));
           return id;
         });
   }
@@ -68,11 +71,17 @@ public final class BreakpointManager {
 
   /** Pauses the run, or adds the hit to the pause in progress. */
   public void applyHit(Run run, BreakpointHit hit, long timeMs) {
-    run.checkCurrent(hit.getAttempt(), TaskState.Phase.ASSIGNED);
     int task = hit.getAttempt().getTask();
+    if (run.isDuplicate(hit.getAttempt())) {
+      // It has failed, and the current attempt may still succeed.
+      SpeculationManager.discardDuplicate(run, task);
+      return;
+    }
+    run.checkCurrent(hit.getAttempt(), TaskState.Phase.ASSIGNED);
     if (hit.getOrdinal() <= run.getTask(task).getCurrent().getCommittedHitOrdinal()) {
       return;
     }
+    SpeculationManager.discardDuplicate(run, task);
     run.updateAttempt(task, attempt -> attempt.setCommittedHitOrdinal(hit.getOrdinal()));
     Predicate<Breakpoint> wasHit =
         breakpoint -> hit.getBreakpointIdsList().contains(breakpoint.getId());

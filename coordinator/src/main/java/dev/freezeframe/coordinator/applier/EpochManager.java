@@ -213,6 +213,7 @@ public final class EpochManager {
       checkPoolSlots(run, task);
       checkMemory(run, task);
     }
+    SpeculationManager.discardDuplicate(run, task);
     releaseHits(run, hit -> hit.getAttempt().getTask() == task);
     run.beginEpoch(
         run.getHeader().toBuilder().setState(RunHeader.State.STEPPING).setSteppingTask(task),

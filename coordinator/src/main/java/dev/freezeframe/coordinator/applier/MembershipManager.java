@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Incarnation;
@@ -51,7 +52,8 @@ public final class MembershipManager {
           .forEach(
               (task, placement) -> {
                 if (placement.disposition() == Assignment.Disposition.EXECUTE
-                    && placement.incarnation().equals(incarnation)) {
+                    && placement.incarnation().equals(incarnation)
+                    && !TaskStates.isDuplicate(run.getTask(task), placement.attemptNumber())) {
                   run.updateAttempt(task, attempt -> attempt.setWorkerExited(true));
                 }
               });
@@ -87,7 +89,10 @@ public final class MembershipManager {
           .forEach(
               (task, placement) -> {
                 if (placement.disposition() == Assignment.Disposition.REAP) {
-                  run.setTask(task, run.getTask(task).toBuilder().clearUnreaped());
+                  RestartManager.removeUnreapedAttempt(run, task, placement.attemptNumber());
+                } else if (TaskStates.isDuplicate(run.getTask(task), placement.attemptNumber())) {
+                  // Also in a paused run, since no engineer can want to keep it.
+                  run.setTask(task, run.getTask(task).toBuilder().clearDuplicate());
                 } else if (placement.disposition() == Assignment.Disposition.RETAIN
                     && !cluster.isCurrent(placement.incarnation())) {
                   run.updateAttempt(task, AttemptState.Builder::clearSandboxRetained);

@@ -191,9 +191,15 @@ public final class RestartManager {
   }
 
   public void applyReaped(Run run, AttemptId attempt) {
-    TaskState state = run.getTask(attempt.getTask());
-    if (state.hasUnreaped() && state.getUnreaped().getNumber() == attempt.getNumber()) {
-      run.setTask(attempt.getTask(), state.toBuilder().clearUnreaped());
+    removeUnreapedAttempt(run, attempt.getTask(), attempt.getNumber());
+  }
+
+  static void removeUnreapedAttempt(Run run, int task, int attemptNumber) {
+    TaskState state = run.getTask(task);
+    if (state.hasUnreaped() && state.getUnreaped().getNumber() == attemptNumber) {
+      run.setTask(task, state.toBuilder().clearUnreaped());
+    } else if (state.hasUnreapedLoser() && state.getUnreapedLoser().getNumber() == attemptNumber) {
+      run.setTask(task, state.toBuilder().clearUnreapedLoser());
     }
   }
 

@@ -105,6 +105,7 @@ public final class StateMachine {
       case WORKER_REMOVED -> membership.applyRemoved(record.getWorkerRemoved());
       case MACHINE_DRAINED -> {
         cluster.setDrained(record.getMachineDrained());
+        SpeculationManager.discardDrainedDuplicates(cluster);
         cluster.addCommandId(record.getClusterCommandId());
       }
       case USER_SAVED -> {
@@ -164,6 +165,13 @@ public final class StateMachine {
       case WAIT_EXPIRED -> attempts.applyWaitExpired(getRun(record), record.getWaitExpired());
       case TASK_ABANDONED ->
           attempts.applyAbandoned(getRun(record), record.getTaskAbandoned(), timeMs);
+      case DUPLICATE_ASSIGNED ->
+          SpeculationManager.applyDuplicateAssigned(
+              getRun(record), record.getDuplicateAssigned(), cluster);
+      case ATTEMPT_MOVED ->
+          SpeculationManager.applyMoved(getRun(record), record.getAttemptMoved(), cluster);
+      case ATTEMPT_DEBUGGED ->
+          SpeculationManager.applyDebugged(getRun(record), record.getAttemptDebugged());
       case ATTEMPT_REAPED -> restarts.applyReaped(getRun(record), record.getAttemptReaped());
       case ARTIFACTS_LOST -> restarts.applyArtifactsLost(getRun(record), record.getArtifactsLost());
       default -> throw new IllegalStateException("record of unknown kind: " + record);

@@ -55,6 +55,7 @@ public final class Supersession {
                 run.updateAttempt(
                     task,
                     attempt -> attempt.setUpstreamRerunCount(attempt.getUpstreamRerunCount() + 1)));
+    plan.suspended.stream().forEach(task -> SpeculationManager.discardDuplicate(run, task));
     plan.suspended.stream()
         .forEach(
             task ->
@@ -104,7 +105,19 @@ public final class Supersession {
                 }
               });
     }
-    supersedeWithConsumers(run, lostTasks, AttemptState.SupersessionCause.WORKER_LOST, cluster);
+
+    supersedeWithConsumers(
+        run,
+        lostTasks.stream().filter(task -> !run.getTask(task).hasDuplicate()).toList(),
+        AttemptState.SupersessionCause.WORKER_LOST,
+        cluster);
+    for (int task : lostTasks) {
+      // That supersession may have discarded the duplicate.
+      if (run.getTask(task).hasDuplicate()) {
+        SpeculationManager.promoteDuplicate(
+            run, task, AttemptState.SupersessionCause.WORKER_LOST, cluster);
+      }
+    }
   }
 
   /** Supersedes every attempt that is still assigned in a run that has ended. */
@@ -154,6 +167,7 @@ public final class Supersession {
 
   private static void replaceAttempt(
       Run run, int task, AttemptState.SupersessionCause cause, ClusterState cluster) {
+    SpeculationManager.discardDuplicate(run, task);
     TaskState state = run.getTask(task);
     AttemptState attempt = TaskStates.getLatestAttempt(state);
     TaskState.Builder next = state.toBuilder().clearRevalidation();
@@ -189,7 +203,7 @@ public final class Supersession {
       next.setPhase(TaskState.Phase.PENDING)
           .setCurrent(
               AttemptState.newBuilder()
-                  .setNumber(attempt.getNumber() + 1)
+                  .setNumber(TaskStates.getNextAttemptNumber(state))
                   .setCreatedAtRunningTimeMs(nowMs))
           .addEarlier(superseded);
     }
@@ -197,13 +211,17 @@ public final class Supersession {
       next.removeEarlier(0);
     }
     if (state.getPhase() == TaskState.Phase.ASSIGNED && cluster.isLive(attempt.getWorker())) {
-      next.setUnreaped(
-          UnreapedAttempt.newBuilder()
-              .setNumber(attempt.getNumber())
-              .setWorker(attempt.getWorker())
-              .setEpoch(run.getHeader().getEpoch()));
+      next.setUnreaped(createUnreapedAttempt(run, attempt));
     }
     run.setTask(task, next);
+  }
+
+  static UnreapedAttempt createUnreapedAttempt(Run run, AttemptState attempt) {
+    return UnreapedAttempt.newBuilder()
+        .setNumber(attempt.getNumber())
+        .setWorker(attempt.getWorker())
+        .setEpoch(run.getHeader().getEpoch())
+        .build();
   }
 
   static FileEntry removeContent(FileEntry entry) {

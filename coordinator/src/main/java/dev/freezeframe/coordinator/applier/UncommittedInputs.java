@@ -26,7 +26,7 @@ public final class UncommittedInputs {
     }
     TaskState state = run.getTask(task);
     return state.getPhase() == TaskState.Phase.PENDING
-        && !state.hasUnreaped()
+        && !TaskStates.hasUnreapedAttempt(state)
         && !state.hasRevalidation()
         && inputs.stream().allMatch(input -> mayRead(run, task, input.getAttempt()))
         && run.getGraph()

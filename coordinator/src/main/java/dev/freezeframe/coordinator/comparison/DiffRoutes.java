@@ -41,7 +41,14 @@ public record DiffRoutes(CoordinatorService coordinator, SourceUploads uploads)
             ErrorCode.INVALID_STATE,
             "task \"" + task + "\" has no attempt before attempt 1; name a base run");
       }
-      baseNumber = OptionalLong.of(attempt.getNumber() - 1);
+      // A discarded duplicate leaves a gap in the numbers.
+      baseNumber =
+          OptionalLong.of(
+              run.tasks().get(run.graph().getTaskIndex(task)).getEarlierList().stream()
+                  .mapToInt(AttemptState::getNumber)
+                  .filter(number -> number < attempt.getNumber())
+                  .max()
+                  .orElse(attempt.getNumber() - 1));
     }
     Map<WorkerId, WorkerState> workers = Futures.await(coordinator.getWorkers());
     BundleReader bundles = uploads.createBundleReader();

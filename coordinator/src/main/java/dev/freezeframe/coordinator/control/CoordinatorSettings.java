@@ -11,6 +11,8 @@ import java.time.Duration;
  * @param pacedFramesPerInterval see {@link DesiredStatePublisher}
  * @param maxUnfinishedPlanBytes the limit on the serialized plans of all unfinished runs
  * @param maxTasksPerStep more tasks are changed in slices, or off the control thread
+ * @param replacesLateAttempts false only for comparisons in the simulator; see
+ *     journal/late-attempts.md
  */
 public record CoordinatorSettings(
     Duration fenceTimeout,
@@ -18,7 +20,8 @@ public record CoordinatorSettings(
     int minRelayedWorkerCount,
     int pacedFramesPerInterval,
     long maxUnfinishedPlanBytes,
-    int maxTasksPerStep) {
+    int maxTasksPerStep,
+    boolean replacesLateAttempts) {
   public static final int DEFAULT_RELAY_GROUP_SIZE = 16;
   public static final int DEFAULT_MIN_RELAYED_WORKER_COUNT = 256;
 
@@ -45,7 +48,8 @@ public record CoordinatorSettings(
         minRelayedWorkerCount,
         pacedFramesPerInterval,
         maxUnfinishedPlanBytes,
-        DEFAULT_MAX_TASKS_PER_STEP);
+        DEFAULT_MAX_TASKS_PER_STEP,
+        /* replacesLateAttempts= */ true);
   }
 
   public CoordinatorSettings(Duration fenceTimeout, int relayGroupSize, int minRelayedWorkerCount) {

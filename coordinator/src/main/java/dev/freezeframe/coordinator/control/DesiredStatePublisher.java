@@ -112,8 +112,8 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   public void onTaskChanged(Run run, int task, TaskState previous) {
     TaskState state = run.getTask(task);
 
-    Placement.findPlacement(previous)
-        .ifPresent(
+    Placement.listPlacements(previous)
+        .forEach(
             former ->
                 sessions
                     .findEstablished(former.worker())
@@ -136,10 +136,10 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
     }
   }
 
-  /** Sends the task's assignment again, if it has one. */
+  /** Sends the task's assignments again. */
   private void sendAssignment(Run run, int task) {
-    Placement.findPlacement(run.getTask(task))
-        .ifPresent(
+    Placement.listPlacements(run.getTask(task))
+        .forEach(
             current ->
                 changeWorker(current.worker(), run, changes -> changes.addAttempt(task, current)));
   }

@@ -75,7 +75,9 @@ final class Leader {
             sessions,
             thread,
             settings.fenceTimeout(),
-            settings.maxTasksPerStep());
+            settings.maxTasksPerStep(),
+            settings.replacesLateAttempts(),
+            () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()));
     var publisher =
         new DesiredStatePublisher(
             cluster, sessions, thread, settings.pacedFramesPerInterval(), this::describeClock);

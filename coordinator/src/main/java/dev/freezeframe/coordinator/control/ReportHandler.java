@@ -50,10 +50,12 @@ final class ReportHandler implements SessionListener {
   public void onReport(WorkerSession session, WorkerReport report) {
     for (ActivityReport activity : report.getActivitiesList()) {
       findRun(session, activity.getAttempt(), Assignment.Disposition.EXECUTE)
+          .filter(run -> !run.isDuplicate(activity.getAttempt()))
           .ifPresent(run -> scheduler.onActivity(run, activity));
     }
     for (LocalOutputs outputs : report.getLocalOutputsList()) {
       findRun(session, outputs.getAttempt(), Assignment.Disposition.EXECUTE)
+          .filter(run -> !run.isDuplicate(outputs.getAttempt()))
           .ifPresent(run -> scheduler.onLocalOutputs(run, outputs));
     }
     for (AttemptId attempt : report.getExpiredWaitsList()) {
@@ -95,7 +97,9 @@ final class ReportHandler implements SessionListener {
         .filter(
             run ->
                 run.getGraph().hasTask(attempt.getTask())
-                    && Placement.findPlacement(run.getTask(attempt.getTask())).equals(expected));
+                    && Placement.findPlacementOn(
+                            run.getTask(attempt.getTask()), session.getIncarnation())
+                        .equals(expected));
   }
 
   private static LogRecord.Builder createRecord(Run run) {

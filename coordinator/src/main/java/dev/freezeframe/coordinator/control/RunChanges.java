@@ -109,12 +109,12 @@ final class RunChanges {
 
   /** A later incarnation is never told about its predecessor's attempts. */
   private Optional<Placement> findPlacement(int task, Incarnation worker) {
-    return Placement.findPlacement(run.getTask(task))
-        .filter(placement -> placement.incarnation().equals(worker));
+    return Placement.findPlacementOn(run.getTask(task), worker);
   }
 
   private Assignment createAssignment(AttemptId attempt, Placement placement) {
-    AttemptState state = run.getTask(attempt.getTask()).getCurrent();
+    AttemptState state =
+        TaskStates.getLiveAttempt(run.getTask(attempt.getTask()), attempt.getNumber());
     TaskPlan plan = run.getGraph().getTask(attempt.getTask());
     List<Termination> disturbedEnds =
         run.getTask(attempt.getTask()).getEarlierList().reversed().stream()

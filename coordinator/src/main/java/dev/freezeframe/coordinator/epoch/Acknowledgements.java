@@ -11,14 +11,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each task's latest acknowledgement in one pause, with the copy of its part of the cut. The
+ * Each attempt's latest acknowledgement in one pause, with the copy of its part of the cut. The
  * control thread writes, and any thread may read.
  */
 public final class Acknowledgements {
   /** An acknowledgement and the report that carried it. */
   record Entry(Acknowledgement acknowledgement, EpochReport report) {}
 
-  private final Map<Integer, Entry> entries;
+  private record Key(int task, int attemptNumber) {}
+
+  private final Map<Key, Entry> entries;
 
   public Acknowledgements(int expectedTaskCount) {
     entries = new ConcurrentHashMap<>(expectedTaskCount);
@@ -26,13 +28,14 @@ public final class Acknowledgements {
 
   public void addReport(EpochReport report) {
     for (Acknowledgement acknowledgement : report.getAcknowledgementsList()) {
-      entries.put(acknowledgement.getTask(), new Entry(acknowledgement, report));
+      entries.put(
+          new Key(acknowledgement.getTask(), acknowledgement.getAttempt()),
+          new Entry(acknowledgement, report));
     }
   }
 
   @Nullable Entry findEntry(int task, int attemptNumber) {
-    Entry entry = entries.get(task);
-    return entry != null && entry.acknowledgement().getAttempt() == attemptNumber ? entry : null;
+    return entries.get(new Key(task, attemptNumber));
   }
 
   /** Returns the attempt's copy if it is of an epoch from {@code minEpoch} to {@code maxEpoch}. */

@@ -69,10 +69,10 @@ public final class DirectiveTracker implements StateListener {
 
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
-    Placement.findPlacement(previous)
+    Placement.listPlacements(previous).stream()
         .map(Placement::worker)
         .filter(worker -> !run.getWorkers().contains(worker))
-        .ifPresent(getUnconfirmedWorkers(run)::remove);
+        .forEach(getUnconfirmedWorkers(run)::remove);
   }
 
   public void onReport(Run run, EpochReport report) {

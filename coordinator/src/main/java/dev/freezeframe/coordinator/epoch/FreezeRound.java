@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.epoch;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.Epoch;
@@ -111,6 +112,7 @@ final class FreezeRound {
       hasBlockedCall |= acknowledgement != null && acknowledgement.getBlockedCallsCount() > 0;
       isReplicated &=
           placement.disposition() != Assignment.Disposition.EXECUTE
+              || TaskStates.isDuplicate(run.getTask(placed.getKey()), placement.attemptNumber())
               || (acknowledgement != null
                   && !acknowledgement.getCopyPending()
                   && cluster.isLive(placement.incarnation()));
@@ -195,9 +197,8 @@ final class FreezeRound {
 
   /** Returns whether an attempt of the task may be executing. */
   boolean isMissing(int task) {
-    return Placement.findPlacement(run.getTask(task))
-        .filter(placement -> isMissing(task, placement))
-        .isPresent();
+    return Placement.listPlacements(run.getTask(task)).stream()
+        .anyMatch(placement -> isMissing(task, placement));
   }
 
   /**

@@ -140,8 +140,8 @@ public final class FreezeTracker implements StateListener {
   public void onTaskChanged(Run run, int task, TaskState previous) {
     Pause pause = pauses.get(run);
     if (pause != null) {
-      Placement.findPlacement(previous)
-          .ifPresent(placement -> pause.changedWorkers.add(placement.worker()));
+      Placement.listPlacements(previous)
+          .forEach(placement -> pause.changedWorkers.add(placement.worker()));
       check.request();
     }
   }

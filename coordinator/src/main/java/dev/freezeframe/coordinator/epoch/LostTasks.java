@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.epoch;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayList;
@@ -30,6 +31,10 @@ final class LostTasks {
 
   /** Returns whether the attempt has died with its worker, or its worker has reported it lost. */
   boolean isLost(int task, Placement placement) {
+    // The end of a duplicate costs its task nothing, and its worker acknowledges it in any case.
+    if (TaskStates.isDuplicate(run.getTask(task), placement.attemptNumber())) {
+      return false;
+    }
     if (!cluster.isCurrent(placement.incarnation())
         || run.getTask(task).getCurrent().getWorkerExited()) {
       return true;

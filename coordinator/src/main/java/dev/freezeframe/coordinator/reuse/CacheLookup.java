@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -34,9 +35,11 @@ final class CacheLookup {
   /** Returns the bundle ID of a hit, which supersedes the task's stale attempt. */
   String getBundleId() {
     AttemptId attempt = verdict.getAttempt();
-    int supersededCount = TaskStates.isStale(run.tasks().get(getTask())) ? 1 : 0;
+    TaskState state = run.tasks().get(getTask());
     return Identifiers.toBundleId(
-        attempt.toBuilder().setNumber(attempt.getNumber() + supersededCount).build());
+        TaskStates.isStale(state)
+            ? attempt.toBuilder().setNumber(TaskStates.getNextAttemptNumber(state)).build()
+            : attempt);
   }
 
   void addCandidate(String sourceRun, AttemptResult result) {

@@ -23,6 +23,11 @@ final class EarlierAttempts {
     return listWorkers(state, attempt -> isTaskFailure(attempt.getResult().getTermination()));
   }
 
+  static List<WorkerId> listWorkersMovedFrom(TaskState state) {
+    return listWorkers(
+        state, attempt -> attempt.getSupersessionCause() == AttemptState.SupersessionCause.MOVED);
+  }
+
   /** Returns the workers that have died without notice while the task was assigned to them. */
   static List<WorkerId> listCrashedWorkers(TaskState state) {
     return listWorkers(

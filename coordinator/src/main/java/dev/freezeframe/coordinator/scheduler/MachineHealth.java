@@ -32,9 +32,8 @@ final class MachineHealth {
     this.retries = new RetryPlacement(workers, failingMachines, timers);
   }
 
-  /** Records the result of the assigned attempt of {@code state}. */
-  void recordResult(TaskState state, AttemptResult result) {
-    WorkerId worker = WorkerId.of(state.getCurrent().getWorker());
+  /** Records the result of the attempt of {@code state} on {@code worker}. */
+  void recordResult(TaskState state, WorkerId worker, AttemptResult result) {
     MachineId machine = workers.getMachine(worker);
     Termination termination = result.getTermination();
     if (termination.getCause() == Termination.Cause.SUCCESS) {

@@ -152,7 +152,7 @@ final class PartitionResolver {
         .flatMap(
             worker ->
                 schedule.getRun().getPlacements(worker).keySet().stream()
-                    .filter(task -> findWorker(schedule, task).isPresent())
+                    .filter(task -> findWorker(schedule, task).equals(Optional.of(worker)))
                     .flatMap(task -> findMove(schedule, task, worker).stream()))
         .toList();
   }

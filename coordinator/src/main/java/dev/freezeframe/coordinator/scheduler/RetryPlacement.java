@@ -14,14 +14,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides where a task runs after its attempts have failed or its workers have crashed, and when it
  * does not run again.
  *
- * <p>A retry avoids the machines on which the task has failed. Tasks that have been through several
- * crashes avoid each other, so that only the one that causes them reaches {@link #MAX_CRASH_COUNT}.
- * Each avoidance has a timeout, so it cannot cause a deadlock.
+ * <p>A retry avoids the machines on which the task has failed or was late. Tasks that have been
+ * through several crashes avoid each other, so that only the one that causes them reaches {@link
+ * #MAX_CRASH_COUNT}. Each avoidance has a timeout, so it cannot cause a deadlock.
  */
 final class RetryPlacement {
   private static final int MAX_CRASH_COUNT = 10;
@@ -66,7 +67,7 @@ final class RetryPlacement {
 
   /** Returns whether the task's history may restrict its machines. */
   static boolean isRetry(TaskState state) {
-    return needsIsolation(state) || !EarlierAttempts.listFailedWorkers(state).isEmpty();
+    return needsIsolation(state) || !listAvoidedWorkers(state).isEmpty();
   }
 
   /** Adds the task to {@code queue} and returns true, if it has machines to avoid. */
@@ -97,6 +98,15 @@ final class RetryPlacement {
     }
   }
 
+  private static List<WorkerId> listAvoidedWorkers(TaskState state) {
+    return state.getEarlierCount() == 0
+        ? List.of()
+        : Stream.concat(
+                EarlierAttempts.listFailedWorkers(state).stream(),
+                EarlierAttempts.listWorkersMovedFrom(state).stream())
+            .toList();
+  }
+
   private static boolean needsIsolation(TaskState state) {
     return EarlierAttempts.listCrashedWorkers(state).size() >= MIN_ISOLATED_CRASH_COUNT;
   }
@@ -104,7 +114,7 @@ final class RetryPlacement {
   /** Returns the machines of the latest failures, as many as leave the task another one. */
   private Set<MachineId> selectAvoidedMachines(TaskState state, Requirements requirements) {
     Set<MachineId> avoided = new HashSet<>();
-    for (WorkerId worker : EarlierAttempts.listFailedWorkers(state)) {
+    for (WorkerId worker : listAvoidedWorkers(state)) {
       MachineId machine = workers.getMachine(worker);
       if (avoided.add(machine) && !workers.hasEligibleWorkerOutside(avoided, requirements)) {
         avoided.remove(machine);

@@ -53,12 +53,16 @@ final class RunSchedule {
   private final Run run;
   private final WorkerPool workers;
   private final RetryPlacement retries;
+  private final LateAttempts lateAttempts;
   private final Timers timers;
   private final int maxTasksPerStep;
   private final Comparator<Integer> priorityOrder;
   private final Map<Requirements, ReadyQueue> queues = new LinkedHashMap<>();
 
   private final Map<Integer, Reservation> reservations = new LinkedHashMap<>();
+
+  /** For a task's duplicate, or for the next attempt of a task that is being moved. */
+  private final Map<Integer, Reservation> extraReservations = new HashMap<>();
 
   private PoolOccupancy poolOccupancy;
   private final SnapshotList<ActivityReport.Activity> activities = new SnapshotList<>(List.of());
@@ -88,7 +92,13 @@ final class RunSchedule {
   private long claimedMilliCpus;
 
   RunSchedule(
-      Run run, WorkerPool workers, RetryPlacement retries, Timers timers, int maxTasksPerStep) {
+      Run run,
+      WorkerPool workers,
+      RetryPlacement retries,
+      LateAttempts lateAttempts,
+      Timers timers,
+      int maxTasksPerStep) {
+    this.lateAttempts = lateAttempts;
     this.maxTasksPerStep = maxTasksPerStep;
     this.retries = retries;
     this.run = run;
@@ -190,8 +200,14 @@ final class RunSchedule {
     TaskState state = run.getTask(task);
     if (state.getPhase() == TaskState.Phase.ASSIGNED) {
       reserveCapacity(task, WorkerId.of(state.getCurrent().getWorker()));
+      lateAttempts.addAttempt(this, task);
     } else {
       releaseCapacity(task);
+    }
+    if (state.hasDuplicate()) {
+      reserveExtraCapacity(task, WorkerId.of(state.getDuplicate().getWorker()));
+    } else if (!extraReservations.isEmpty() && !state.hasUnreaped()) {
+      releaseExtraCapacity(task);
     }
     boolean isUnreaped = state.hasUnreaped() && !reservations.containsKey(task);
     if (isUnreaped != unreapedTasks.get(task)) {
@@ -272,8 +288,42 @@ final class RunSchedule {
     changeUsage(previous, usage);
   }
 
+  /** Lasts while the task has a duplicate, a proposal or a superseded attempt to wait for. */
+  void reserveExtraCapacity(int task, WorkerId worker) {
+    Reservation next =
+        new Reservation(
+            worker,
+            new WorkerPool.Usage(
+                holdsCpus ? getMilliCpus(task, worker) : 0,
+                getRequirements(task).getMemoryBytes(),
+                0));
+    if (!next.equals(extraReservations.get(task))) {
+      releaseExtraCapacity(task);
+      extraReservations.put(task, next);
+      changeUsage(new Reservation(worker, WorkerPool.Usage.NONE), next.usage());
+    }
+  }
+
+  private void releaseExtraCapacity(int task) {
+    Reservation reservation = extraReservations.remove(task);
+    if (reservation != null) {
+      changeUsage(reservation, WorkerPool.Usage.NONE);
+    }
+  }
+
+  int getExtraReservationCount() {
+    return extraReservations.size();
+  }
+
+  boolean isProposed(int task) {
+    return proposedTasks.get(task);
+  }
+
   WorkerPool.Usage getUsage(int task, WorkerId worker) {
     Reservation reservation = reservations.get(task);
+    if (reservation == null || !reservation.worker().equals(worker)) {
+      reservation = extraReservations.get(task);
+    }
     return reservation != null && reservation.worker().equals(worker)
         ? reservation.usage()
         : WorkerPool.Usage.NONE;
@@ -286,6 +336,7 @@ final class RunSchedule {
       poolOccupancy.changeCount(getRequirements(task), -1);
       shortTasks.setAssigned(task, false);
       retries.onReleased(run, task);
+      lateAttempts.removeAttempt(this, task, reservation.worker());
       yieldingTasks.clear(task);
       activities.set(task, ActivityReport.Activity.FETCHING_INPUTS);
     }
@@ -295,6 +346,7 @@ final class RunSchedule {
   void close() {
     isClosed = true;
     List.copyOf(reservations.keySet()).forEach(this::releaseCapacity);
+    List.copyOf(extraReservations.keySet()).forEach(this::releaseExtraCapacity);
   }
 
   private void changeUsage(Reservation reservation, WorkerPool.Usage usage) {
@@ -302,12 +354,16 @@ final class RunSchedule {
     workers.changeUsage(reservation.worker(), reservation.usage(), usage);
   }
 
+  private long getMilliCpus(int task, WorkerId worker) {
+    long milliCpus = getRequirements(task).getMilliCpus();
+    return run.getGraph().hasSharedWorkspace()
+        ? workers.scaleEdgeMilliCpus(worker, milliCpus)
+        : milliCpus;
+  }
+
   private WorkerPool.Usage computeUsage(int task, WorkerId worker) {
     Requirements requirements = getRequirements(task);
-    long milliCpus =
-        run.getGraph().hasSharedWorkspace()
-            ? workers.scaleEdgeMilliCpus(worker, requirements.getMilliCpus())
-            : requirements.getMilliCpus();
+    long milliCpus = getMilliCpus(task, worker);
     ActivityReport.Activity activity = activities.get(task);
     boolean saving = activity == ActivityReport.Activity.SAVING_OUTPUTS;
     boolean computing =
@@ -342,6 +398,8 @@ final class RunSchedule {
     if (this.holdsCpus != holdsCpus) {
       this.holdsCpus = holdsCpus;
       reservations.forEach((task, reservation) -> reserveCapacity(task, reservation.worker()));
+      new HashMap<>(extraReservations)
+          .forEach((task, reservation) -> reserveExtraCapacity(task, reservation.worker()));
     }
   }
 
@@ -419,7 +477,7 @@ final class RunSchedule {
   private int countFreeJobSlots() {
     int maxJobCount = run.getGraph().getPlan().getSettings().getMaxJobCount();
     return maxJobCount > 0
-        ? maxJobCount - reservations.size() - unreapedTasks.cardinality()
+        ? maxJobCount - reservations.size() - extraReservations.size() - unreapedTasks.cardinality()
         : Integer.MAX_VALUE;
   }
 

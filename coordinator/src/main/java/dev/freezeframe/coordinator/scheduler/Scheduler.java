@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.state.Proposals;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.AttemptFinished;
@@ -45,6 +46,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Proposes assignments. The run that uses the fewest CPUs goes first, and within it the task with
@@ -115,6 +117,8 @@ public final class Scheduler implements StateListener, SessionListener {
   private final DeadlockResolver deadlocks;
   private final PartitionResolver partitions;
   private final WorkerClaims claims;
+  private final LateAttempts lateAttempts;
+  private final boolean replacesLateAttempts;
   private final WorkerPool workers = new WorkerPool();
   private final MachineHealth health = new MachineHealth(workers, this::scheduleBeforePass);
   private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
@@ -136,8 +140,13 @@ public final class Scheduler implements StateListener, SessionListener {
       Sessions sessions,
       ControlThread thread,
       Duration fenceTimeout,
-      int maxTasksPerStep) {
+      int maxTasksPerStep,
+      boolean replacesLateAttempts,
+      LongSupplier logTimeMs) {
     this.maxTasksPerStep = maxTasksPerStep;
+    this.replacesLateAttempts = replacesLateAttempts;
+    this.lateAttempts =
+        new LateAttempts(cluster, workers, health.slowMachines, logTimeMs, this::proposeTaskRecord);
     this.cluster = cluster;
     this.proposals = proposals;
     this.sessions = sessions;
@@ -168,7 +177,12 @@ public final class Scheduler implements StateListener, SessionListener {
         schedules.put(
             run,
             new RunSchedule(
-                run, workers, health.retries, this::scheduleBeforePass, maxTasksPerStep));
+                run,
+                workers,
+                health.retries,
+                lateAttempts,
+                this::scheduleBeforePass,
+                maxTasksPerStep));
       }
       pass.request();
     }
@@ -207,7 +221,8 @@ public final class Scheduler implements StateListener, SessionListener {
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
     if (previous.getPhase() == TaskState.Phase.ASSIGNED
-        && run.getTask(task).getPhase() != TaskState.Phase.ASSIGNED) {
+        && (run.getTask(task).getPhase() != TaskState.Phase.ASSIGNED
+            || run.getTask(task).getCurrent().getNumber() != previous.getCurrent().getNumber())) {
       updateSchedule(
           run, schedule -> schedule.onAttemptEnded(task, previous.getCurrent().getWorker()));
     }
@@ -243,6 +258,7 @@ public final class Scheduler implements StateListener, SessionListener {
 
   public void onLocalOutputs(Run run, LocalOutputs outputs) {
     updateSchedule(run, schedule -> schedule.earlyStarts.addOutputs(outputs));
+    updateSchedule(run, schedule -> lateAttempts.recordOutputs(schedule, outputs));
   }
 
   /** Proposes the attempt's result. A success in a run with queues may share a later commit. */
@@ -250,7 +266,8 @@ public final class Scheduler implements StateListener, SessionListener {
     LogRecord.Builder record =
         LogRecord.newBuilder().setRun(run.getId()).setAttemptFinished(finished);
     int task = finished.getAttempt().getTask();
-    Incarnation worker = run.getTask(task).getCurrent().getWorker();
+    Incarnation worker =
+        TaskStates.getLiveAttempt(run.getTask(task), finished.getAttempt().getNumber()).getWorker();
     Termination termination = finished.getResult().getTermination();
     if (termination.getToolchainDiffers()
         && !workers.tryExcludeForToolchain(worker, run.getGraph().getRequirements(task))) {
@@ -261,7 +278,7 @@ public final class Scheduler implements StateListener, SessionListener {
           .setCause(Termination.Cause.SETUP_FAILED)
           .setMessage(termination.getMessage() + "; no other worker has that one, so build again");
     }
-    health.recordResult(run.getTask(task), finished.getResult());
+    health.recordResult(run.getTask(task), WorkerId.of(worker), finished.getResult());
     if (run.getGraph().hasQueueableTasks()
         && finished.getResult().getTermination().getCause() == Termination.Cause.SUCCESS
         && workers.hasSuccessorOnEveryWorker()) {
@@ -335,6 +352,9 @@ public final class Scheduler implements StateListener, SessionListener {
       pass.request();
     }
     health.slowMachines.recordWithheldCpu(session.getWorker(), request.getWithheldCpuPercent());
+    if (replacesLateAttempts && lateAttempts.examineWorker(session.getWorker())) {
+      pass.request();
+    }
     partitions.recordReport(
         session.getWorker(),
         request.getUnreachable().getWorkersList().stream()
@@ -461,6 +481,10 @@ public final class Scheduler implements StateListener, SessionListener {
         candidates.add(new Candidate(schedule));
       }
     }
+    // A late attempt never takes a slot from another run's ready task.
+    if (candidates.size() == 1) {
+      lateAttempts.replaceUrgentAttempts(candidates.element().schedule);
+    }
     while (!candidates.isEmpty() && workers.hasFreeCapacity()) {
       if (isThrottled()) {
         return;
@@ -471,6 +495,7 @@ public final class Scheduler implements StateListener, SessionListener {
         candidates.add(candidate);
       }
     }
+    lateAttempts.fillIdleSlots();
     schedules.values().forEach(this::placeEarlyConsumers);
     if (workers.hasSlowMachines()) {
       schedules.values().forEach(this::fillSlowWorkers);
@@ -488,12 +513,16 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   private void proposeAbandonment(RunSchedule schedule, TaskAbandoned abandoned) {
-    Run run = schedule.getRun();
-    int task = abandoned.getAttempt().getTask();
+    proposeTaskRecord(
+        schedule,
+        abandoned.getAttempt().getTask(),
+        LogRecord.newBuilder().setRun(schedule.getRun().getId()).setTaskAbandoned(abandoned));
+  }
+
+  private void proposeTaskRecord(RunSchedule schedule, int task, LogRecord.Builder record) {
     schedule.beginProposal(task);
     proposals.propose(
-        LogRecord.newBuilder().setRun(run.getId()).setTaskAbandoned(abandoned),
-        () -> updateSchedule(run, current -> current.endProposal(task)));
+        record, () -> updateSchedule(schedule.getRun(), current -> current.endProposal(task)));
   }
 
   private void placeEarlyConsumers(RunSchedule schedule) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +33,8 @@ final class SlowMachines {
   private static final Duration SAVE_SAMPLE_LIFETIME = Duration.ofMinutes(1);
 
   private static final int MIN_COMPARED_COUNT = 3;
+  private static final double MIN_RELATIVE_SPEED = 0.01;
+  private static final String COMPUTING = "computes";
 
   /** At most a tenth of the machines, the slowest, count as slow. */
   private static final int MACHINES_PER_SLOW_MACHINE = 10;
@@ -47,6 +50,11 @@ final class SlowMachines {
     }
   }
 
+  /** A machine's speeds as fractions of the median ones. Each is 1 unless it counts as slow. */
+  record Speed(double computing, double saving) {
+    static final Speed NORMAL = new Speed(1, 1);
+  }
+
   private record Finding(MachineId machine, double relativeSpeed, String activity) {}
 
   private final WorkerPool workers;
@@ -54,6 +62,7 @@ final class SlowMachines {
   private final Map<WorkerId, Integer> cpuPercents = new HashMap<>();
   private final Map<MachineId, SaveHistory> saves = new HashMap<>();
   private Map<MachineId, String> reasons = Map.of();
+  private Map<MachineId, Speed> speeds = Map.of();
   private double medianSaveRate = Double.MAX_VALUE;
   private boolean isEvaluationScheduled;
 
@@ -104,6 +113,18 @@ final class SlowMachines {
     return reasons;
   }
 
+  Speed getSpeed(MachineId machine) {
+    return speeds.getOrDefault(machine, Speed.NORMAL);
+  }
+
+  /** Returns how long the median machine needs to save {@code sizeBytes}, as of a second ago. */
+  OptionalDouble estimateSaveMs(long sizeBytes) {
+    scheduleEvaluation();
+    return medianSaveRate == Double.MAX_VALUE
+        ? OptionalDouble.empty()
+        : OptionalDouble.of((double) sizeBytes / medianSaveRate);
+  }
+
   private void scheduleEvaluation() {
     if (!isEvaluationScheduled) {
       isEvaluationScheduled = true;
@@ -121,13 +142,21 @@ final class SlowMachines {
 
   private void evaluateMachines() {
     Map<MachineId, String> nextReasons = new LinkedHashMap<>();
+    Map<MachineId, Speed> nextSpeeds = new HashMap<>();
     int maxCount = Math.ceilDiv(workers.getMachineCount(), MACHINES_PER_SLOW_MACHINE);
     List<Finding> findings =
         Stream.concat(findSlowCpus(), findSlowSaves())
             .sorted(Comparator.comparingDouble(Finding::relativeSpeed))
             .toList();
     for (Finding finding : findings) {
-      if (nextReasons.size() < maxCount) {
+      if (nextReasons.size() < maxCount || nextReasons.containsKey(finding.machine())) {
+        // Saving needs CPU time too.
+        double speed = Math.max(MIN_RELATIVE_SPEED, finding.relativeSpeed());
+        nextSpeeds.merge(
+            finding.machine(),
+            new Speed(finding.activity().equals(COMPUTING) ? speed : 1, speed),
+            (first, second) ->
+                new Speed(Math.min(first.computing(), second.computing()), first.saving()));
         nextReasons.putIfAbsent(
             finding.machine(),
             "its machine %s at %d%% of the median speed"
@@ -135,6 +164,7 @@ final class SlowMachines {
       }
     }
     reasons = nextReasons;
+    speeds = nextSpeeds;
     workers.setSlowMachines(reasons.keySet());
   }
 
@@ -145,7 +175,7 @@ final class SlowMachines {
     double median = computeMedian(percents.values());
     return percents.entrySet().stream()
         .filter(entry -> entry.getValue() < MAX_RELATIVE_CPU_SHARE * median)
-        .map(entry -> new Finding(entry.getKey(), entry.getValue() / median, "computes"));
+        .map(entry -> new Finding(entry.getKey(), entry.getValue() / median, COMPUTING));
   }
 
   private Stream<Finding> findSlowSaves() {

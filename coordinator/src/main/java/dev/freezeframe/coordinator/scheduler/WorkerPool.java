@@ -550,6 +550,16 @@ final class WorkerPool {
                 && machineFilter.test(MachineId.of(load.registration.getAddress())));
   }
 
+  /** Returns a free worker outside {@code excludedMachine} that is neither slow nor faulty. */
+  Optional<WorkerId> findUnimpairedWorker(Requirements requirements, MachineId excludedMachine) {
+    return searchWorkers(
+        Scope.AVAILABLE,
+        load ->
+            !impaired.contains(load)
+                && isSuitable(load, requirements, Scope.AVAILABLE)
+                && !MachineId.of(load.registration.getAddress()).equals(excludedMachine));
+  }
+
   private Optional<WorkerId> searchWorkers(Scope scope, Predicate<Load> filter) {
     if (hasNewWorkers) {
       hasNewWorkers = false;

@@ -68,6 +68,7 @@ public final class Run {
   private BitSet revalidatingTasks = new BitSet();
   private BitSet suspendedTasks = new BitSet();
   private BitSet tasksWithReadPaths = new BitSet();
+  private BitSet tasksWithDuplicates = new BitSet();
   private BitSet tasksWithUncommittedInputs = new BitSet();
   private OutputWriters outputWriters = new OutputWriters();
   private DeclaredOutputs declaredOutputs = new DeclaredOutputs();
@@ -119,6 +120,7 @@ public final class Run {
     revalidatingTasks = source.revalidatingTasks;
     suspendedTasks = source.suspendedTasks;
     tasksWithReadPaths = source.tasksWithReadPaths;
+    tasksWithDuplicates = source.tasksWithDuplicates;
     tasksWithUncommittedInputs = source.tasksWithUncommittedInputs;
     outputWriters = source.outputWriters;
     declaredOutputs = source.declaredOutputs;
@@ -289,8 +291,8 @@ public final class Run {
 
   private void indexTask(int task, TaskState previous, IntConsumer onReadinessChanged) {
     TaskState state = tasks.get(task);
-    Placement.findPlacement(previous)
-        .ifPresent(
+    Placement.listPlacements(previous)
+        .forEach(
             placement ->
                 placementsByWorker.computeIfPresent(
                     placement.worker(),
@@ -298,8 +300,8 @@ public final class Run {
                       placed.removePlacement(task);
                       return placed.isEmpty() ? null : placed;
                     }));
-    Placement.findPlacement(state)
-        .ifPresent(
+    Placement.listPlacements(state)
+        .forEach(
             placement ->
                 placementsByWorker
                     .computeIfAbsent(placement.worker(), _ -> new WorkerPlacements())
@@ -312,7 +314,8 @@ public final class Run {
             || state.hasOverride()
             || state.getExtraRetries() > 0
             || TaskStates.isSuspended(state)
-            || state.hasUnreaped());
+            || TaskStates.hasUnreapedAttempt(state));
+    tasksWithDuplicates.set(task, state.hasDuplicate());
     revalidatingTasks.set(task, state.hasRevalidation());
     suspendedTasks.set(task, TaskStates.isSuspended(state));
     if (header.getOrdersConflictingWrites()) {
@@ -353,7 +356,7 @@ public final class Run {
   public boolean isReady(int task) {
     TaskState state = getTask(task);
     return state.getPhase() == TaskState.Phase.PENDING
-        && !state.hasUnreaped()
+        && !TaskStates.hasUnreapedAttempt(state)
         && !state.hasRevalidation()
         && progress.haveDependenciesSucceeded(task);
   }
@@ -370,6 +373,16 @@ public final class Run {
 
   public boolean hasUncommittedInputs(int task) {
     return tasksWithUncommittedInputs.get(task);
+  }
+
+  public int[] listTasksWithDuplicates() {
+    return tasksWithDuplicates.stream().toArray();
+  }
+
+  /** Returns whether {@code attempt} is the live duplicate of its task. */
+  public boolean isDuplicate(AttemptId attempt) {
+    return graph.hasTask(attempt.getTask())
+        && TaskStates.isDuplicate(getTask(attempt.getTask()), attempt.getNumber());
   }
 
   public boolean hasSuspendedTasks() {
@@ -441,6 +454,7 @@ public final class Run {
     return placementsByWorker.values().stream()
         .flatMap(placed -> placed.takeSnapshot().keySet().stream())
         .sorted()
+        .distinct()
         .toList();
   }
 

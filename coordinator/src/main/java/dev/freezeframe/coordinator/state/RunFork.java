@@ -38,8 +38,8 @@ public final class RunFork {
     @Override
     public void onTaskChanged(Run changed, int task, TaskState previous) {
       changedTasks.set(task);
-      if (Placement.findPlacement(previous).isPresent()
-          || Placement.findPlacement(changed.getTask(task)).isPresent()
+      if (!Placement.listPlacements(previous).isEmpty()
+          || !Placement.listPlacements(changed.getTask(task)).isEmpty()
           || changed.getGraph().hasChannels(task)) {
         announcedTasks.set(task);
       }

@@ -58,7 +58,8 @@ public final class RunStates {
 
   /** Returns whether an attempt superseded in or before {@code epoch} may still have processes. */
   public static boolean isUnreapedThrough(TaskState task, Epoch epoch) {
-    return task.hasUnreaped() && !new Epoch(task.getUnreaped().getEpoch()).isAfter(epoch);
+    return TaskStates.listUnreapedAttempts(task).stream()
+        .anyMatch(attempt -> !new Epoch(attempt.getEpoch()).isAfter(epoch));
   }
 
   public static String formatState(RunHeader header) {

@@ -6,6 +6,9 @@ import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Revalidation;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.UnreapedAttempt;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Questions about the state of one task. */
 public final class TaskStates {
@@ -75,6 +78,42 @@ public final class TaskStates {
    */
   public static boolean isSuspended(TaskState state) {
     return state.getCurrent().getSuspended();
+  }
+
+  /** Returns whether {@code attemptNumber} is that of the task's live duplicate. */
+  public static boolean isDuplicate(TaskState state, int attemptNumber) {
+    return state.hasDuplicate() && state.getDuplicate().getNumber() == attemptNumber;
+  }
+
+  /** Returns the duplicate if it has {@code attemptNumber}, and otherwise the current attempt. */
+  public static AttemptState getLiveAttempt(TaskState state, int attemptNumber) {
+    return isDuplicate(state, attemptNumber) ? state.getDuplicate() : state.getCurrent();
+  }
+
+  public static int getNextAttemptNumber(TaskState state) {
+    return Math.max(state.getCurrent().getNumber(), state.getLastDuplicateNumber()) + 1;
+  }
+
+  /** Returns whether {@link #listUnreapedAttempts} has an element. */
+  public static boolean hasUnreapedAttempt(TaskState state) {
+    return state.hasUnreaped() || state.hasUnreapedLoser();
+  }
+
+  /** Returns the attempts that no longer count, but may still have processes. */
+  public static List<UnreapedAttempt> listUnreapedAttempts(TaskState state) {
+    List<UnreapedAttempt> attempts = new ArrayList<>(2);
+    if (state.hasUnreaped()) {
+      attempts.add(state.getUnreaped());
+    }
+    if (state.hasUnreapedLoser()) {
+      attempts.add(state.getUnreapedLoser());
+    }
+    return attempts;
+  }
+
+  public static boolean isUnreaped(TaskState state, int attemptNumber) {
+    return listUnreapedAttempts(state).stream()
+        .anyMatch(attempt -> attempt.getNumber() == attemptNumber);
   }
 
   /** A lost sender has counters, but no log from which its messages and its close could be read. */

@@ -8,6 +8,7 @@ import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.control.CoordinatorService;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.coordinator.storage.maintenance.BundleReference;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Incarnation;
@@ -89,9 +90,7 @@ final class LogService {
     if (attempt.hasResult()) {
       return true;
     }
-    boolean unreaped =
-        state.hasUnreaped() && state.getUnreaped().getNumber() == attempt.getNumber();
-    return !unreaped
+    return !TaskStates.isUnreaped(state, attempt.getNumber())
         && (attempt.getNumber() < state.getCurrent().getNumber()
             || RunStates.isFinished(run.header()));
   }

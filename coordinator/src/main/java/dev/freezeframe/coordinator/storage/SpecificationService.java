@@ -109,7 +109,10 @@ final class SpecificationService {
     AttemptSpecification specification =
         SpecificationBuilder.buildSpecification(run, attempt.getTask(), workers);
     WorkerState consumer =
-        workers.get(WorkerId.of(run.tasks().get(attempt.getTask()).getCurrent().getWorker()));
+        workers.get(
+            WorkerId.of(
+                TaskStates.getLiveAttempt(run.tasks().get(attempt.getTask()), attempt.getNumber())
+                    .getWorker()));
     return consumer == null
         ? specification
         : consumerTrees.addEarlierConsumers(
@@ -150,7 +153,7 @@ final class SpecificationService {
       throws InterruptedException {
     Predicate<RunView> isAssigned =
         run ->
-            isCurrent(run, attempt)
+            (isCurrent(run, attempt) || isDuplicate(run, attempt))
                 && run.tasks().get(attempt.getTask()).getPhase() == TaskState.Phase.ASSIGNED
                 // The inputs of a suspended attempt are unknown, and its worker asks again.
                 && !TaskStates.isSuspended(run.tasks().get(attempt.getTask()));
@@ -187,6 +190,11 @@ final class SpecificationService {
   private static boolean isCurrent(RunView run, AttemptId attempt) {
     return run.graph().hasTask(attempt.getTask())
         && run.getCurrentAttempt(attempt.getTask()).equals(attempt);
+  }
+
+  private static boolean isDuplicate(RunView run, AttemptId attempt) {
+    return run.graph().hasTask(attempt.getTask())
+        && TaskStates.isDuplicate(run.tasks().get(attempt.getTask()), attempt.getNumber());
   }
 
   private static RefusalException createRefusal(AttemptId attempt, String requiredState) {

@@ -5,6 +5,7 @@ import static dev.freezeframe.coordinator.applier.ScriptedLog.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.coordinator.applier.ScriptedLog;
+import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.Termination;
@@ -20,11 +21,14 @@ final class RunScheduleTest {
     log.assignTask(0);
     var workers = new WorkerPool();
     RunSchedule.Timers timers = (_, _) -> {};
+    var health = new MachineHealth(workers, timers);
     var schedule =
         new RunSchedule(
             run,
             workers,
-            new MachineHealth(workers, timers).retries,
+            health.retries,
+            new LateAttempts(
+                new ClusterState(), workers, health.slowMachines, () -> 0, (_, _, _) -> {}),
             timers,
             /* maxTasksPerStep= */ 2048);
     ReadyQueue queue = schedule.findQueue(1).orElseThrow();

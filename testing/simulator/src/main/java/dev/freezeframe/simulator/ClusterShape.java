@@ -37,7 +37,7 @@ record ClusterShape(int workerCount, int machineCount, int slotCount, boolean re
         /* uploadGracePeriod= */ Duration.ofSeconds(10));
   }
 
-  CoordinatorSettings createSettings(boolean hasSmallSteps) {
+  CoordinatorSettings createSettings(Interceptor interceptor) {
     return new CoordinatorSettings(
         FENCE_TIMEOUT,
         RELAY_GROUP_SIZE,
@@ -45,6 +45,7 @@ record ClusterShape(int workerCount, int machineCount, int slotCount, boolean re
         // Otherwise so few workers would never be paced.
         /* pacedFramesPerInterval= */ 1,
         CoordinatorSettings.DEFAULT_MAX_UNFINISHED_PLAN_BYTES,
-        hasSmallSteps ? 1 : CoordinatorSettings.DEFAULT_MAX_TASKS_PER_STEP);
+        interceptor.hasSmallSteps() ? 1 : CoordinatorSettings.DEFAULT_MAX_TASKS_PER_STEP,
+        interceptor.replacesLateAttempts());
   }
 }

@@ -142,9 +142,15 @@ final class CommittedState {
     return getTask(attempt).getCurrent().getNumber() == attempt.getNumber();
   }
 
+  boolean isCurrentOrDuplicate(AttemptId attempt) {
+    return isCurrent(attempt) || getTask(attempt).getDuplicate().getNumber() == attempt.getNumber();
+  }
+
   /** Returns whether the attempt is superseded, and a restart of it counts as acknowledged. */
   boolean isSupersessionComplete(AttemptId attempt) {
-    return !isCurrent(attempt) && getTask(attempt).getUnreaped().getNumber() != attempt.getNumber();
+    return !isCurrentOrDuplicate(attempt)
+        && getTask(attempt).getUnreaped().getNumber() != attempt.getNumber()
+        && getTask(attempt).getUnreapedLoser().getNumber() != attempt.getNumber();
   }
 
   /** Returns whether the incarnation is its worker's newest and is not fenced. */

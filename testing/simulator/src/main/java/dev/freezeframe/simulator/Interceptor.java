@@ -23,6 +23,11 @@ interface Interceptor {
     return false;
   }
 
+  /** If false, the scheduler neither moves nor duplicates an attempt. */
+  default boolean replacesLateAttempts() {
+    return true;
+  }
+
   default LogRecord interceptProposal(LogRecord record) {
     return record;
   }

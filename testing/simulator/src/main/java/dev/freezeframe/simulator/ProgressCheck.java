@@ -1,6 +1,7 @@
 package dev.freezeframe.simulator;
 
 import dev.freezeframe.coordinator.state.StateSnapshot;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.Incarnation;
@@ -94,7 +95,8 @@ final class ProgressCheck {
       if (simulation.state.isDeleted(run)
           || header.getState() == RunHeader.State.SUCCEEDED
           || header.getState() == RunHeader.State.CANCELLED) {
-        waitUntil(run, "the last reaping", () -> findTask(run, TaskState::hasUnreaped).isEmpty());
+        waitUntil(
+            run, "the last reaping", () -> findTask(run, TaskStates::hasUnreapedAttempt).isEmpty());
         return;
       }
       chooseCommand(header)

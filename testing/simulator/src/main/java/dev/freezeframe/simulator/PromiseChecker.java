@@ -3,6 +3,7 @@ package dev.freezeframe.simulator;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Identifiers;
@@ -29,10 +30,12 @@ final class PromiseChecker {
   private final Simulation simulation;
   private final Map<String, Map<AttemptId, SimulatedAttempt>> attemptsByRun = new HashMap<>();
   private final TransitionChecker transitions;
+  private final DuplicateChecker duplicates;
 
   PromiseChecker(Simulation simulation) {
     this.simulation = simulation;
     transitions = new TransitionChecker(simulation);
+    duplicates = new DuplicateChecker(simulation);
   }
 
   void addAttempt(SimulatedAttempt attempt) {
@@ -53,6 +56,7 @@ final class PromiseChecker {
   void checkTransition(LogRecord record, RunSnapshot before, RunSnapshot after) {
     String run = after.getHeader().getId();
     transitions.checkRecord(record, before, after);
+    duplicates.checkRecord(record, before, after);
     simulation.files.checkRun(after);
     if (record.getVerdict().getDecided().getDecision() == Explanation.Decision.RESTORED) {
       recordRevalidation(record.getVerdict().getAttempt());
@@ -87,6 +91,7 @@ final class PromiseChecker {
               isDead(
                   simulation.state.getCurrentAttempt(run, task),
                   after.getTasks(task).getCurrent().getWorker()));
+      checkDuplicateCuts(after.getHeader(), after.getTasksList(), _ -> false);
       simulation.messageChecker.checkCut(after);
     }
   }
@@ -94,6 +99,7 @@ final class PromiseChecker {
   /** Checks that nothing executes in a frozen run, or on behalf of a superseded attempt. */
   void checkProcesses(String run) {
     RunHeader header = simulation.state.getRun(run).getHeader();
+    duplicates.checkProcesses(header, getAttempts(run).values());
     for (SimulatedAttempt attempt : getAttempts(run).values()) {
       if (attempt.task.isExecuting()) {
         Property.P1_TRUTHFUL_FREEZE.check(
@@ -149,7 +155,8 @@ final class PromiseChecker {
       Property.P6_SUPERSEDED_OUTPUTS.check(
           attempt.history.receivedCounts.isEmpty(),
           () -> attempt + " is suspended, but has received messages");
-    } else if (state.isCurrent(attempt.id) && task.getPhase() != TaskState.Phase.FAILED) {
+    } else if (state.isCurrentOrDuplicate(attempt.id)
+        && task.getPhase() != TaskState.Phase.FAILED) {
       for (AttemptId consumed : attempt.history.consumedAttempts) {
         Property.P6_SUPERSEDED_OUTPUTS.check(
             state.isCurrent(attempt.history.revalidatedProducers.getOrDefault(consumed, consumed))
@@ -192,6 +199,21 @@ final class PromiseChecker {
                 Identifiers.toBundleId(attempt)
                     + " counts as frozen without a cut of epoch "
                     + header.getEpoch());
+      }
+    }
+  }
+
+  /** Checks that each duplicate has the epoch's cut or is dead, unless its task {@code isMissing}. */
+  void checkDuplicateCuts(RunHeader header, List<TaskState> tasks, IntPredicate isMissing) {
+    for (int task = 0; task < tasks.size(); task++) {
+      if (tasks.get(task).hasDuplicate() && !isMissing.test(task)) {
+        simulation.countEvent("duplicates that counted as frozen");
+        AttemptState duplicate = tasks.get(task).getDuplicate();
+        AttemptId attempt = Identifiers.createAttemptId(header.getId(), task, duplicate.getNumber());
+        Property.P1_TRUTHFUL_FREEZE.check(
+            getHistory(attempt).recordedCuts.containsKey(new Epoch(header.getEpoch()))
+                || isDead(attempt, duplicate.getWorker()),
+            () -> "the duplicate " + Identifiers.toBundleId(attempt) + " counts as frozen without a cut");
       }
     }
   }

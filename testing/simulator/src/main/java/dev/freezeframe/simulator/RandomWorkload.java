@@ -72,6 +72,7 @@ final class RandomWorkload {
       if (events.drawBoolean(0.3)) {
         task.addOutputs("output");
       }
+      task.setSpeculate(Workload.getTaskIndex(task.getName()) % 3 != 2);
     }
     if (contention != Contention.NONE) {
       generator.tasks.forEach(generator::reserveMemory);

@@ -5,11 +5,14 @@ import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
@@ -32,8 +35,12 @@ import java.util.stream.Stream;
 final class SimulatedAttempt implements TaskExecution {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
+  /** The first third of a save stores the outputs locally. */
+  private static final int SAVE_TIME_PER_STORE_TIME = 3;
+
   final AttemptId id;
   final Endpoint endpoint;
+  final SimulatedWorker worker;
   final AttemptHistory history = new AttemptHistory();
   final SimulatedTask task;
   final TimeoutChecker timeouts;
@@ -41,7 +48,7 @@ final class SimulatedAttempt implements TaskExecution {
   int heldCallCount;
 
   private final Simulation simulation;
-  private final SimulatedWorker worker;
+
   private final Listener listener;
   private final Map<Integer, ByteString> sealedLogs = new HashMap<>();
   private EndpointState finalState = EndpointState.getDefaultInstance();
@@ -64,9 +71,27 @@ final class SimulatedAttempt implements TaskExecution {
 
   @Override
   public void prepareLaunch(Runnable onPrepared) {
+    afterTransfer(countRemoteInputBytes(), () -> readInputs(onPrepared));
+  }
+
+  private long countRemoteInputBytes() {
+    RunSnapshot run = simulation.state.getRun(id.getRun());
+    Incarnation self = worker.getRegistration().getIncarnation();
+    return run.getPlan().getTasks(id.getTask()).getDependenciesList().stream()
+        .filter(
+            producer -> {
+              AttemptState attempt = run.getTasks(producer).getCurrent();
+              return attempt.hasResult()
+                  && !attempt.getResult().getSaved().getHoldersList().contains(self);
+            })
+        .mapToLong(producer -> simulation.outputBytes.getOrDefault(producer, 0L))
+        .sum();
+  }
+
+  private void readInputs(Runnable onPrepared) {
     retryUntilDone(
         () -> {
-          if (!simulation.state.isCurrent(id)
+          if (!simulation.state.isCurrentOrDuplicate(id)
               || TaskStates.isSuspended(simulation.state.getTask(id))
               || simulation.fetchBlockedTasks.contains(id.getTask())
               || simulation.log.getLeader().isEmpty()) {
@@ -170,10 +195,21 @@ final class SimulatedAttempt implements TaskExecution {
 
   @Override
   public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {
-    if (termination.getCause() == Termination.Cause.SUCCESS) {
-      history.hasLocalOutputs = true;
-      listener.onOutputsStored(listOutputs());
+    if (termination.getCause() != Termination.Cause.SUCCESS) {
+      replicateResult(termination, onSaved);
+      return;
     }
+    long sizeBytes = simulation.outputBytes.getOrDefault(id.getTask(), 0L);
+    afterTransfer(
+        sizeBytes / SAVE_TIME_PER_STORE_TIME,
+        () -> {
+          history.hasLocalOutputs = true;
+          listener.onOutputsStored(listOutputs());
+        });
+    afterTransfer(sizeBytes, () -> replicateResult(termination, onSaved));
+  }
+
+  private void replicateResult(Termination termination, Consumer<AttemptResult> onSaved) {
     retryUntilDone(
         () -> {
           Optional<SimulatedWorker> peer = worker.findReachablePeer();
@@ -259,7 +295,10 @@ final class SimulatedAttempt implements TaskExecution {
           .toList();
     }
     Digest.Builder digest =
-        Digest.newBuilder().setSizeBytes(plan.getOutputsCount() * Workload.DECLARED_OUTPUT_BYTES);
+        Digest.newBuilder()
+            .setSizeBytes(
+                simulation.outputBytes.getOrDefault(
+                    id.getTask(), plan.getOutputsCount() * Workload.DECLARED_OUTPUT_BYTES));
     return List.of(FileEntry.newBuilder().setPath("output").setFile(digest).build());
   }
 
@@ -275,11 +314,23 @@ final class SimulatedAttempt implements TaskExecution {
     finalState = state.build();
   }
 
+  private void afterTransfer(long sizeBytes, Runnable completion) {
+    if (sizeBytes == 0) {
+      completion.run();
+    } else {
+      scheduleUnlessDestroyed(worker.getTransferDuration(sizeBytes), completion);
+    }
+  }
+
   private void scheduleIo(Runnable completion) {
+    scheduleUnlessDestroyed(simulation.drawIoDelay(), completion);
+  }
+
+  private void scheduleUnlessDestroyed(Duration delay, Runnable completion) {
     worker
         .getProcess()
         .schedule(
-            simulation.drawIoDelay(),
+            delay,
             () -> {
               if (!destroyed) {
                 completion.run();

@@ -187,6 +187,7 @@ final class SimulatedClient {
           header,
           report.run().tasks(),
           task -> missingTasks.contains(task) || report.lostTasks().contains(task));
+      simulation.checker.checkDuplicateCuts(header, report.run().tasks(), missingTasks::contains);
       checkLostTasksAndCopies(report, missingTasks);
     }
   }

@@ -32,8 +32,7 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
     this.simulation = simulation;
     process = new SimulatedProcess(simulation.events, id);
     coordinator =
-        new Coordinator(
-            simulation.shape.createSettings(simulation.interceptor.hasSmallSteps()), process, this);
+        new Coordinator(simulation.shape.createSettings(simulation.interceptor), process, this);
     maintenance =
         new StorageMaintenance(
             coordinator.getService(),

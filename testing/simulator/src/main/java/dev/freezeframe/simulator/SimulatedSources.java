@@ -113,6 +113,11 @@ final class SimulatedSources {
           .put(entry.getPath(), entry.getFile().getSizeBytes());
       for (int task = 0; task < after.getTasksCount(); task++) {
         checkVersions(simulation.state.getCurrentAttempt(run, task));
+        if (after.getTasks(task).hasDuplicate()) {
+          checkVersions(
+              Identifiers.createAttemptId(
+                  run, task, after.getTasks(task).getDuplicate().getNumber()));
+        }
       }
     }
   }

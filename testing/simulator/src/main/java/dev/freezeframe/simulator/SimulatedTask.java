@@ -139,7 +139,7 @@ final class SimulatedTask implements TaskConnection {
     switch (program.getFirst()) {
       case Instruction.Compute compute -> {
         program.removeFirst();
-        wakeUpAfter(compute.duration());
+        wakeUpAfter(attempt.worker.getComputeDuration(compute.duration()));
       }
       case Instruction.Send send ->
           sendRequest(

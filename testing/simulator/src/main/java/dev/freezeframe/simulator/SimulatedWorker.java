@@ -35,6 +35,8 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
   /** The label whose value is the worker's ID. */
   static final String ID_LABEL = "id";
 
+  static final long TRANSFER_BYTES_PER_MS = 89_000;
+
   private static final Duration EXIT_DELAY = Duration.ofMillis(50);
 
   private final Simulation simulation;
@@ -50,6 +52,8 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
   private Topology topology = Topology.getDefaultInstance();
   private long watchdogDeadlineNanos;
   private boolean hasExited;
+  private double cpuSpeed = 1;
+  private double transferSpeed = 1;
 
   SimulatedWorker(Simulation simulation, WorkerAddress address) {
     this.simulation = simulation;
@@ -115,6 +119,28 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
 
   void setWithheldCpuPercent(int percent) {
     controller.setWithheldCpuPercent(percent);
+  }
+
+  /**
+   * Slows what begins from now on to {@code percent} of its speed, and reports that as stolen time.
+   */
+  void setCpuPercent(int percent) {
+    cpuSpeed = percent / 100.0;
+    setTransferPercent(percent);
+    setWithheldCpuPercent(100 - percent);
+  }
+
+  /** Slows the saves and fetches that begin from now on, which the worker does not notice. */
+  void setTransferPercent(int percent) {
+    transferSpeed = percent / 100.0;
+  }
+
+  Duration getComputeDuration(Duration normalDuration) {
+    return Duration.ofNanos((long) ((double) normalDuration.toNanos() / cpuSpeed));
+  }
+
+  Duration getTransferDuration(long sizeBytes) {
+    return Duration.ofMillis((long) ((double) sizeBytes / TRANSFER_BYTES_PER_MS / transferSpeed));
   }
 
   WorkerAddress getAddress() {

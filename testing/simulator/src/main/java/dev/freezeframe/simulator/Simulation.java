@@ -25,6 +25,9 @@ final class Simulation {
   /** The indexes of the tasks that cannot fetch their inputs. */
   final Set<Integer> fetchBlockedTasks = new HashSet<>();
 
+  /** By task index. Only outputs with a size here take time to save and to fetch. */
+  final Map<Integer, Long> outputBytes = new HashMap<>();
+
   final EventQueue events;
   final ClusterShape shape;
   final Interceptor interceptor;

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
     name = "simulate",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    subcommands = FleetMain.class)
+    subcommands = {FleetMain.class, TailMain.class})
 public final class SimulatorMain implements Callable<Integer> {
   private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
   private final AtomicLong passedCount = new AtomicLong();
@@ -53,6 +53,11 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--small-steps", description = "Slice and fork every run, as if it were large.")
   boolean smallSteps;
 
+  @Option(
+      names = "--speculation",
+      description = "Add slow machines, and random moves and duplicates.")
+  boolean speculation;
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new SimulatorMain())
@@ -79,6 +84,9 @@ public final class SimulatorMain implements Callable<Integer> {
             : reuse
                 ? new ReuseScenario(seed, interceptor)
                 : new RandomScenario(seed, interceptor, contention);
+    if (speculation) {
+      RandomSpeculation.addTo(scenario);
+    }
     if (trace) {
       scenario.enableTrace(System.out::println);
     }

@@ -148,7 +148,7 @@ final class TransitionChecker {
         Property.P6_SUPERSEDED_OUTPUTS.check(
             !simulation.state.isCurrent(attempt),
             () -> Identifiers.toBundleId(attempt) + " is current after --rerun-consumers");
-        forcedAttempts.add(attempt.toBuilder().setNumber(attempt.getNumber() + 1).build());
+        forcedAttempts.add(simulation.state.getCurrentAttempt(attempt.getRun(), task));
       }
     }
   }
@@ -297,6 +297,12 @@ final class TransitionChecker {
     if (record.getEpochCommand().hasRestart()) {
       affected.set(record.getEpochCommand().getRestart().getTask());
       record.getEpochCommand().getRestart().getSources().getReadersList().forEach(affected::set);
+    } else if (record.hasAttemptMoved()) {
+      affected.set(record.getAttemptMoved().getTask());
+    } else if (record.hasAttemptFinished()
+        && isDuplicate(record.getAttemptFinished().getAttempt(), before)) {
+      AttemptId duplicate = record.getAttemptFinished().getAttempt();
+      affected.set(duplicate.getTask(), simulation.checker.getHistory(duplicate).succeeded);
     } else if (record.hasPlanRevised()) {
       IntStream.range(0, before.getTasksCount())
           .filter(
@@ -321,6 +327,10 @@ final class TransitionChecker {
     }
     addDownstreamTasks(affected, before, /* includesReceivers= */ true);
     return affected;
+  }
+
+  private static boolean isDuplicate(AttemptId attempt, RunSnapshot run) {
+    return run.getTasks(attempt.getTask()).getDuplicate().getNumber() == attempt.getNumber();
   }
 
   private static void addDownstreamTasks(BitSet tasks, RunSnapshot run, boolean includesReceivers) {

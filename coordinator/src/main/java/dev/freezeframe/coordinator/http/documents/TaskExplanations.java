@@ -101,6 +101,8 @@ public final class TaskExplanations {
           "failed, and was repeated after the other writers of its files";
       case INPUTS_CHANGED -> "was superseded because its inputs changed";
       case SUSPENSION_EXPIRED -> "was suspended, and held resources that its ancestors needed";
+      case MOVED -> "was late, so the task was moved to another machine";
+      case OVERTAKEN -> "was late, and its duplicate succeeded first";
       case UNKNOWN, UNRECOGNIZED -> describeFailure(attempt.getResult().getTermination());
     };
   }

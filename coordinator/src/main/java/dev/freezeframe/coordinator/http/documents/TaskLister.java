@@ -119,7 +119,9 @@ public final class TaskLister {
         getElapsedMs(task),
         wait.map(WaitExplainer.Wait::reason).orElse(null),
         wait.map(WaitExplainer.Wait::detail).orElse(null),
-        isStopped(run.tasks().get(task)) ? attempt.getNumber() - 1 : null);
+        isStopped(run.tasks().get(task))
+            ? run.tasks().get(task).getEarlierList().getLast().getNumber()
+            : null);
   }
 
   private boolean isStopped(TaskState state) {

@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.UnreapedAttempt;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
@@ -114,13 +115,11 @@ final class WaitExplainer {
     if (RunStates.isFinished(run.header())) {
       return Optional.empty();
     }
-    if (state.hasUnreaped()) {
+    if (TaskStates.hasUnreapedAttempt(state)) {
+      UnreapedAttempt unreaped = TaskStates.listUnreapedAttempts(state).getFirst();
       return createWait(
           WaitReason.PREVIOUS_ATTEMPT,
-          "the end of attempt "
-              + state.getUnreaped().getNumber()
-              + " on "
-              + state.getUnreaped().getWorker().getWorker());
+          "the end of attempt " + unreaped.getNumber() + " on " + unreaped.getWorker().getWorker());
     }
     if (!RunStates.mayAdvance(run.header(), task)) {
       return createWait(WaitReason.RESUME, "a resume");

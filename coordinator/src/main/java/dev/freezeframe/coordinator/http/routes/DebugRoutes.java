@@ -19,7 +19,9 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptStacks;
 import dev.freezeframe.protocol.ExecFrame;
 import dev.freezeframe.protocol.ExecRequest;
+import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.ProcessStacks;
+import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
@@ -52,7 +54,8 @@ public final class DebugRoutes implements RouteGroup {
   private final CoordinatorService coordinator;
   private final RpcClient rpcClient;
 
-  private record Target(String task, AttemptId attempt, NodeAddress worker) {}
+  private record Target(
+      String task, AttemptId attempt, NodeAddress worker, boolean isReplaceable) {}
 
   public DebugRoutes(CoordinatorService coordinator, RpcClient rpcClient) {
     this.coordinator = coordinator;
@@ -131,6 +134,15 @@ public final class DebugRoutes implements RouteGroup {
   private void proxySession(ApiExchange exchange) throws IOException, InterruptedException {
     Target target = findTarget(exchange);
     ExecRequest request = createExecRequest(exchange, target.attempt());
+    if (target.isReplaceable()) {
+      // A move or a duplicate would silently undo what the command changes.
+      Futures.await(
+          coordinator.commitRecord(
+              LogRecord.newBuilder()
+                  .setRun(target.attempt().getRun())
+                  .setAttemptDebugged(target.attempt())
+                  .build()));
+    }
     try (RpcStream stream =
         rpcClient.openStream(
             target.worker(), DebugMethods.EXEC, request, DebugMethods.EXEC_TIMEOUT)) {
@@ -231,12 +243,13 @@ public final class DebugRoutes implements RouteGroup {
     String task = exchange.getQueryParameter("task");
     RunView run = Futures.await(coordinator.getRun(exchange.getPathParameter("run")));
     int taskIndex = run.graph().getTaskIndex(task);
-    if (TaskStates.isSuspended(run.tasks().get(taskIndex))) {
+    TaskState state = run.tasks().get(taskIndex);
+    if (TaskStates.isSuspended(state)) {
       throw new ApiException(
           ErrorCode.INVALID_STATE,
           "task \"" + task + "\" has superseded inputs, and awaits their revalidation");
     }
-    WorkerId workerId = WorkerId.of(run.tasks().get(taskIndex).getCurrent().getWorker());
+    WorkerId workerId = WorkerId.of(state.getCurrent().getWorker());
     WorkerState worker = Futures.await(coordinator.getWorkers()).get(workerId);
     if (worker == null) {
       throw new ApiException(
@@ -245,6 +258,7 @@ public final class DebugRoutes implements RouteGroup {
     return new Target(
         task,
         run.getCurrentAttempt(taskIndex),
-        NodeAddress.of(worker.getRegistration().getAddress()));
+        NodeAddress.of(worker.getRegistration().getAddress()),
+        state.getPhase() == TaskState.Phase.ASSIGNED && !state.getCurrent().getIsDebugged());
   }
 }

@@ -21,6 +21,7 @@ import dev.freezeframe.coordinator.reuse.ManifestReplacements;
 import dev.freezeframe.coordinator.reuse.RestartFiles;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.coordinator.storage.SourceUploads;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptId;
@@ -243,11 +244,11 @@ record RestartRoute(
 
   private static RestartResult.PendingAttempt describePendingAttempt(RunView run, int task) {
     AttemptState current = run.tasks().get(task).getCurrent();
-    if (current.getSuspended()) {
+    if (!TaskStates.hasUnreapedAttempt(run.tasks().get(task))) {
       return new RestartResult.PendingAttempt(
           run.graph().getTaskName(task), current.getNumber(), current.getWorker().getWorker());
     }
-    UnreapedAttempt unreaped = run.tasks().get(task).getUnreaped();
+    UnreapedAttempt unreaped = TaskStates.listUnreapedAttempts(run.tasks().get(task)).getFirst();
     return new RestartResult.PendingAttempt(
         run.graph().getTaskName(task), unreaped.getNumber(), unreaped.getWorker().getWorker());
   }

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Identifiers;
@@ -53,7 +54,7 @@ public record UnrecordedLog(RunView run, AttemptId attempt, Incarnation writer) 
   /** Returns whether no process of the attempt can still add to the log. */
   boolean isComplete() {
     TaskState state = run.tasks().get(attempt.getTask());
-    return !state.hasUnreaped() || state.getUnreaped().getNumber() != attempt.getNumber();
+    return !TaskStates.isUnreaped(state, attempt.getNumber());
   }
 
   /** {@code archive} is the worker's answer. */

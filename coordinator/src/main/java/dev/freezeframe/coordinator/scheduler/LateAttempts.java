@@ -1,0 +1,302 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import dev.freezeframe.coordinator.applier.SpeculationManager;
+import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.TaskGraph;
+import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AttemptAssigned;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.LocalOutputs;
+import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.MachineId;
+import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the attempts that another machine would finish sooner, and duplicates or moves them. Each
+ * lease request of a worker examines that worker's attempts, so no step visits those of a whole
+ * run.
+ */
+final class LateAttempts {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LateAttempts.class);
+
+  /** A task that is late on every machine has to finish somewhere. */
+  private static final int MAX_MOVE_COUNT = 2;
+
+  /** A run's duplicates and pending moves take at most a tenth of the cluster, rounded up. */
+  private static final int SLOTS_PER_EXTRA_RESERVATION = 10;
+
+  /** A shorter save is not compared with the median. */
+  private static final long MIN_LATE_SAVE_MS = 2000;
+
+  /** The most that an attempt in the activity RECEIVING has computed, as a share of its time. */
+  private static final double MAX_RECEIVER_WORK_SHARE = 0.1;
+
+  /** Proposes a record, and keeps {@code task} out of the scheduler until it is applied. */
+  interface Proposer {
+    void proposeRecord(RunSchedule schedule, int task, LogRecord.Builder record);
+  }
+
+  private record TaskKey(RunSchedule schedule, int task) {
+    Run getRun() {
+      return schedule.getRun();
+    }
+
+    long getPriority() {
+      return getRun().getGraph().getPriority(task);
+    }
+  }
+
+  private static final class LiveAttempt {
+    final WorkerId worker;
+    final AttemptProgress progress;
+    long outputBytes;
+
+    LiveAttempt(WorkerId worker, AttemptProgress progress) {
+      this.worker = worker;
+      this.progress = progress;
+    }
+  }
+
+  private enum Remedy {
+    NONE,
+    DUPLICATE,
+    MOVE
+  }
+
+  private final ClusterState cluster;
+  private final WorkerPool workers;
+  private final SlowMachines slowMachines;
+  private final LongSupplier logTimeMs;
+  private final Proposer proposer;
+  private final Map<WorkerId, Map<TaskKey, LiveAttempt>> attemptsByWorker = new HashMap<>();
+  private final Map<TaskKey, LiveAttempt> lateAttempts = new LinkedHashMap<>();
+
+  LateAttempts(
+      ClusterState cluster,
+      WorkerPool workers,
+      SlowMachines slowMachines,
+      LongSupplier logTimeMs,
+      Proposer proposer) {
+    this.cluster = cluster;
+    this.workers = workers;
+    this.slowMachines = slowMachines;
+    this.logTimeMs = logTimeMs;
+    this.proposer = proposer;
+  }
+
+  /** Follows the task's current attempt, which must be assigned. A repetition changes nothing. */
+  void addAttempt(RunSchedule schedule, int task) {
+    TaskPlan plan = schedule.getRun().getGraph().getTask(task);
+    AttemptState attempt = schedule.getRun().getTask(task).getCurrent();
+    WorkerId worker = WorkerId.of(attempt.getWorker());
+    OptionalLong estimatedMs =
+        plan.hasEstimatedDurationMs()
+            ? OptionalLong.of(plan.getEstimatedDurationMs())
+            : OptionalLong.empty();
+    getAttempts(worker)
+        .computeIfAbsent(
+            new TaskKey(schedule, task),
+            _ ->
+                new LiveAttempt(
+                    worker,
+                    new AttemptProgress(estimatedMs, attempt.getAssignedAtRunningTimeMs())));
+  }
+
+  void removeAttempt(RunSchedule schedule, int task, WorkerId worker) {
+    TaskKey key = new TaskKey(schedule, task);
+    attemptsByWorker.computeIfPresent(
+        worker,
+        (_, attempts) -> {
+          attempts.remove(key);
+          return attempts.isEmpty() ? null : attempts;
+        });
+    lateAttempts.remove(key);
+  }
+
+  void recordOutputs(RunSchedule schedule, LocalOutputs outputs) {
+    int task = outputs.getAttempt().getTask();
+    WorkerId worker = WorkerId.of(schedule.getRun().getTask(task).getCurrent().getWorker());
+    LiveAttempt attempt = getAttempts(worker).get(new TaskKey(schedule, task));
+    if (attempt != null) {
+      attempt.outputBytes = InputLocality.sumFileBytes(outputs.getEntriesList());
+    }
+  }
+
+  /** Returns whether {@code worker} has a late attempt. */
+  boolean examineWorker(WorkerId worker) {
+    Map<TaskKey, LiveAttempt> attempts = attemptsByWorker.get(worker);
+    if (attempts == null) {
+      return false;
+    }
+    SlowMachines.Speed speed = slowMachines.getSpeed(workers.getMachine(worker));
+    long timeMs = logTimeMs.getAsLong();
+    boolean hasLateAttempt = false;
+    for (var entry : attempts.entrySet()) {
+      TaskKey key = entry.getKey();
+      LiveAttempt attempt = entry.getValue();
+      attempt.progress.addSample(
+          RunStates.getRunningTimeMs(key.getRun().getHeader(), timeMs),
+          key.schedule().getActivity(key.task()),
+          speed);
+      if (attempt.outputBytes > 0 && attempt.progress.getSaveMs() >= MIN_LATE_SAVE_MS) {
+        attempt.progress.setMedianSaveMs(slowMachines.estimateSaveMs(attempt.outputBytes));
+      }
+      if (chooseRemedy(key, attempt) != Remedy.NONE) {
+        hasLateAttempt = true;
+        lateAttempts.put(key, attempt);
+      } else if (!lateAttempts.isEmpty()) {
+        lateAttempts.remove(key);
+      }
+    }
+    return hasLateAttempt;
+  }
+
+  /**
+   * Gives free slots to the late attempts of {@code schedule} that are on a slow machine or
+   * critical, and at least as urgent as its ready tasks.
+   */
+  void replaceUrgentAttempts(RunSchedule schedule) {
+    if (lateAttempts.isEmpty()) {
+      return;
+    }
+    TaskGraph graph = schedule.getRun().getGraph();
+    long minPriority = graph.getPriority(schedule.getQueues().getFirst().getFirstTask());
+    replaceAttempts(
+        (key, attempt) ->
+            key.schedule().equals(schedule)
+                && key.getPriority() >= minPriority
+                && (graph.getTask(key.task()).getCritical()
+                    || slowMachines.getReasons().containsKey(workers.getMachine(attempt.worker))));
+  }
+
+  /** Gives the slots that no ready task can use to late attempts. */
+  void fillIdleSlots() {
+    replaceAttempts((_, _) -> true);
+  }
+
+  private void replaceAttempts(BiPredicate<TaskKey, LiveAttempt> filter) {
+    if (lateAttempts.isEmpty() || !workers.hasFreeCapacity()) {
+      return;
+    }
+    lateAttempts.entrySet().stream()
+        .filter(entry -> filter.test(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .sorted(Comparator.comparingLong(TaskKey::getPriority).reversed())
+        .toList()
+        .forEach(this::replaceAttempt);
+  }
+
+  private void replaceAttempt(TaskKey key) {
+    LiveAttempt attempt = lateAttempts.get(key);
+    RunSchedule schedule = key.schedule();
+    int task = key.task();
+    if (attempt == null
+        || !workers.hasFreeCapacity()
+        || schedule.isProposed(task)
+        || schedule.getExtraReservationCount()
+            >= Math.ceilDiv(workers.getSlotCount(), SLOTS_PER_EXTRA_RESERVATION)) {
+      return;
+    }
+    Remedy remedy = chooseRemedy(key, attempt);
+    MachineId machine = workers.getMachine(attempt.worker);
+    Optional<WorkerId> target =
+        remedy == Remedy.NONE
+            ? Optional.empty()
+            : workers.findUnimpairedWorker(schedule.getRequirements(task), machine);
+    if (target.isEmpty()) {
+      return;
+    }
+    lateAttempts.remove(key);
+    LOGGER
+        .atInfo()
+        .addKeyValue("run", key.getRun().getId())
+        .addKeyValue("task", key.getRun().getGraph().getTaskName(task))
+        .addKeyValue("worker", attempt.worker)
+        .log("{} a late attempt", remedy == Remedy.MOVE ? "moving" : "duplicating");
+    schedule.reserveExtraCapacity(task, target.get());
+    proposer.proposeRecord(schedule, task, createRecord(key, remedy, target.get()));
+    if (attempt.progress.isSaveOverdue()) {
+      // This save will probably never complete, and so never show that the machine is slow.
+      slowMachines.recordSave(machine, attempt.outputBytes, attempt.progress.getSaveMs());
+    }
+  }
+
+  private LogRecord.Builder createRecord(TaskKey key, Remedy remedy, WorkerId target) {
+    Run run = key.getRun();
+    LogRecord.Builder record = LogRecord.newBuilder().setRun(run.getId());
+    if (remedy == Remedy.MOVE) {
+      return record.setAttemptMoved(run.getCurrentAttempt(key.task()));
+    }
+    int number = TaskStates.getNextAttemptNumber(run.getTask(key.task()));
+    return record.setDuplicateAssigned(
+        AttemptAssigned.newBuilder()
+            .setAttempt(Identifiers.createAttemptId(run.getId(), key.task(), number))
+            .setWorker(cluster.getRegistration(target).getIncarnation()));
+  }
+
+  private Remedy chooseRemedy(TaskKey key, LiveAttempt attempt) {
+    Run run = key.getRun();
+    int task = key.task();
+    // Whatever benefits from a move also does from a duplicate, and few attempts do.
+    if (!attempt.progress.benefitsFromDuplicate()) {
+      return Remedy.NONE;
+    }
+    if (SpeculationManager.canDuplicateAttempt(run, task)
+        && !key.schedule().isPoolFull(key.schedule().getRequirements(task))) {
+      return Remedy.DUPLICATE;
+    }
+    return SpeculationManager.canReplaceAttempt(run, task)
+            // The time of a receiver may be that of its senders.
+            && run.getGraph().getSenders(task).length == 0
+            && EarlierAttempts.listWorkersMovedFrom(run.getTask(task)).size() < MAX_MOVE_COUNT
+            && attempt.progress.benefitsFromMove(estimateReceiverWorkMs(key))
+        ? Remedy.MOVE
+        : Remedy.NONE;
+  }
+
+  /**
+   * A move supersedes the task's started receivers. Their work is bounded only if they mostly wait,
+   * and have no receivers themselves.
+   */
+  private double estimateReceiverWorkMs(TaskKey key) {
+    Run run = key.getRun();
+    long nowMs = RunStates.getRunningTimeMs(run.getHeader(), logTimeMs.getAsLong());
+    double workMs = 0;
+    for (int receiver : run.getGraph().getTask(key.task()).getReceiversList()) {
+      TaskState state = run.getTask(receiver);
+      if (!TaskStates.hasStarted(state)) {
+        continue;
+      }
+      if (!key.schedule().isWaitingReceiver(receiver)
+          || !SpeculationManager.canReplaceAttempt(run, receiver)
+          || run.getGraph().getTask(receiver).getReceiversCount() > 0) {
+        return Double.POSITIVE_INFINITY;
+      }
+      workMs =
+          Math.max(
+              workMs,
+              MAX_RECEIVER_WORK_SHARE
+                  * (double) (nowMs - state.getCurrent().getAssignedAtRunningTimeMs()));
+    }
+    return workMs;
+  }
+
+  private Map<TaskKey, LiveAttempt> getAttempts(WorkerId worker) {
+    return attemptsByWorker.computeIfAbsent(worker, _ -> new LinkedHashMap<>());
+  }
+}
