@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.epoch;
 
+import java.util.HashSet;
+
 import dev.freezeframe.coordinator.applier.SupersessionPlan;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
@@ -212,19 +214,19 @@ public final class FreezeTracker implements StateListener {
       return FreezeStatus.NONE;
     }
     pause.checkChangedWorkers();
-    Set<Integer> lostTasks = pause.lostTasks.getTasks();
+    Set<Integer> lostTasks = new HashSet<>(pause.lostTasks.getTasks());
     List<FreezeStatus.UnreachableWorker> unreachableWorkers =
         findUnreachableWorkers(run, lostTasks);
     List<MissingTask> missingTasks =
         run.getHeader().getState() == RunHeader.State.PARTIALLY_FROZEN
             ? findMissingTasks(pause)
             : pause.missingBeforeStep.stream()
-                .filter(missing -> !lostTasks.contains(missing.attempt().getTask()))
+                .filter(missing -> !lostTasks.contains(missing.attempt().getTask()) || !run.isCurrent(missing.attempt(), TaskState.Phase.ASSIGNED))
                 .toList();
+    // A task whose duplicate may be executing is missing, even if its current attempt is dead.
+    missingTasks.forEach(missing -> lostTasks.remove(missing.attempt().getTask()));
     return new FreezeStatus(
-        missingTasks,
-        lostTasks,
-        unreachableWorkers,
+        missingTasks, Set.copyOf(lostTasks), unreachableWorkers,
         pause.round.map(FreezeRound::listBlockedCalls).orElse(List.of()),
         unreachableWorkers.isEmpty()
             && pause.round.filter(FreezeRound::isCutReplicated).isPresent(),
