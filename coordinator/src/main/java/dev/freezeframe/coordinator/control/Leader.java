@@ -76,8 +76,7 @@ final class Leader {
             thread,
             settings.fenceTimeout(),
             settings.maxTasksPerStep(),
-            settings.replacesLateAttempts(),
-            () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()));
+            settings.replacesLateAttempts());
     var publisher =
         new DesiredStatePublisher(
             cluster, sessions, thread, settings.pacedFramesPerInterval(), this::describeClock);

@@ -1,7 +1,5 @@
 package dev.freezeframe.coordinator.epoch;
 
-import java.util.HashSet;
-
 import dev.freezeframe.coordinator.applier.SupersessionPlan;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
@@ -24,6 +22,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -221,12 +220,17 @@ public final class FreezeTracker implements StateListener {
         run.getHeader().getState() == RunHeader.State.PARTIALLY_FROZEN
             ? findMissingTasks(pause)
             : pause.missingBeforeStep.stream()
-                .filter(missing -> !lostTasks.contains(missing.attempt().getTask()) || !run.isCurrent(missing.attempt(), TaskState.Phase.ASSIGNED))
+                .filter(
+                    missing ->
+                        !lostTasks.contains(missing.attempt().getTask())
+                            || !run.isCurrent(missing.attempt(), TaskState.Phase.ASSIGNED))
                 .toList();
     // A task whose duplicate may be executing is missing, even if its current attempt is dead.
     missingTasks.forEach(missing -> lostTasks.remove(missing.attempt().getTask()));
     return new FreezeStatus(
-        missingTasks, Set.copyOf(lostTasks), unreachableWorkers,
+        missingTasks,
+        Set.copyOf(lostTasks),
+        unreachableWorkers,
         pause.round.map(FreezeRound::listBlockedCalls).orElse(List.of()),
         unreachableWorkers.isEmpty()
             && pause.round.filter(FreezeRound::isCutReplicated).isPresent(),

@@ -23,6 +23,9 @@ final class AttemptProgress {
    */
   private static final double MIN_DELAY_PER_DISCARDED_WORK = 0.5;
 
+  /** A machine still counts as slow for some seconds after a single stall. */
+  private static final double MIN_DELAY_MS = 3000;
+
   /**
    * Concurrent saves and slow peers make the rates of healthy machines vary by up to this factor.
    */
@@ -31,38 +34,44 @@ final class AttemptProgress {
   /** Beyond this multiple of its estimate, an attempt is late on any machine. */
   private static final double MAX_NORMAL_DURATION_FACTOR = 2;
 
-  /** A speed that was just measured says nothing about earlier times, as before a failover. */
-  private static final long MAX_SAMPLE_INTERVAL_MS = 3000;
-
   private final OptionalLong estimatedMs;
-  private long sampledAtRunningTimeMs;
-  private SlowMachines.Speed speed = SlowMachines.Speed.NORMAL;
+  private long ageMs;
+
+  /** The machine's relative speed at the attempt's current activity. */
+  private double speed = 1;
 
   /** The time before the save. */
   private double elapsedMs;
 
   private double workMs;
   private long saveMs;
+
+  /** Known once the worker has reported the size of the outputs. */
   private OptionalDouble medianSaveMs = OptionalDouble.empty();
 
   /** {@code estimatedMs} includes fetching the inputs and saving the outputs. */
-  AttemptProgress(OptionalLong estimatedMs, long assignedAtRunningTimeMs) {
+  AttemptProgress(OptionalLong estimatedMs) {
     this.estimatedMs = estimatedMs;
-    this.sampledAtRunningTimeMs = assignedAtRunningTimeMs;
   }
 
-  /** Accounts for the time since the last call, which the attempt has spent in {@code activity}. */
-  void addSample(long runningTimeMs, ActivityReport.Activity activity, SlowMachines.Speed speed) {
-    long intervalMs = Math.max(0, runningTimeMs - sampledAtRunningTimeMs);
-    long recentMs = Math.min(intervalMs, MAX_SAMPLE_INTERVAL_MS);
-    sampledAtRunningTimeMs = runningTimeMs;
-    this.speed = speed;
+  /**
+   * Accounts for the last {@code intervalMs}, which the attempt has spent in {@code activity}. Any
+   * part of {@code minAgeMs} that no sample covers, as before a failover, counts as work.
+   */
+  void addSample(
+      long intervalMs, long minAgeMs, ActivityReport.Activity activity, SlowMachines.Speed speeds) {
+    long unsampledMs = Math.max(0, minAgeMs - ageMs - intervalMs);
+    ageMs += unsampledMs + intervalMs;
+    boolean isSaving = activity == ActivityReport.Activity.SAVING_OUTPUTS;
+    speed =
+        isSaving || activity == ActivityReport.Activity.FETCHING_INPUTS
+            ? speeds.transferring()
+            : speeds.computing();
     if (activity != ActivityReport.Activity.WAITING_FOR_SLOT) {
-      long savingMs = activity == ActivityReport.Activity.SAVING_OUTPUTS ? recentMs : 0;
+      long savingMs = isSaving ? intervalMs : 0;
       saveMs += savingMs;
-      elapsedMs += (double) (intervalMs - savingMs);
-      workMs +=
-          (double) (intervalMs - recentMs) + (double) (recentMs - savingMs) * speed.computing();
+      elapsedMs += (double) (unsampledMs + intervalMs - savingMs);
+      workMs += (double) unsampledMs + (double) (intervalMs - savingMs) * speed;
     }
   }
 
@@ -70,8 +79,8 @@ final class AttemptProgress {
     return saveMs;
   }
 
-  void setMedianSaveMs(OptionalDouble medianSaveMs) {
-    this.medianSaveMs = medianSaveMs;
+  void setMedianSaveMs(double medianSaveMs) {
+    this.medianSaveMs = OptionalDouble.of(medianSaveMs);
   }
 
   /** Returns whether the attempt has been saving for longer than a healthy machine would. */
@@ -86,22 +95,22 @@ final class AttemptProgress {
                 > MAX_NORMAL_DURATION_FACTOR * (double) estimatedMs.getAsLong() + MIN_GAIN_MS);
   }
 
-  /** {@code extraCostMs} is the work of other tasks that the move discards. */
-  boolean benefitsFromMove(double extraCostMs) {
+  /** {@code receiverWorkMs} is the work that other tasks have to repeat at the same time. */
+  boolean benefitsFromMove(double receiverWorkMs) {
     double delayMs = elapsedMs - workMs + Math.max(0, (double) saveMs - estimateSaveWorkMs());
     return estimateRemainingMs()
-            > MIN_MOVE_SPEEDUP * (estimateRerunMs() + extraCostMs) + MIN_GAIN_MS
-        && delayMs >= MIN_DELAY_PER_DISCARDED_WORK * workMs;
+            > MIN_MOVE_SPEEDUP * Math.max(estimateRerunMs(), receiverWorkMs) + MIN_GAIN_MS
+        && delayMs >= Math.max(MIN_DELAY_MS, MIN_DELAY_PER_DISCARDED_WORK * workMs);
   }
 
-  private double estimateRemainingMs() {
+  double estimateRemainingMs() {
     if (saveMs == 0) {
-      return (estimateRerunMs() - workMs) / speed.computing();
+      return (estimateRerunMs() - workMs) / speed;
     }
-    if (speed.saving() == 1 && !isSaveOverdue()) {
+    if (speed == 1 && !isSaveOverdue()) {
       return 0;
     }
-    return Math.max(estimateSaveWorkMs() / speed.saving() - (double) saveMs, (double) saveMs);
+    return Math.max(estimateSaveWorkMs() / speed - (double) saveMs, (double) saveMs);
   }
 
   private double estimateRerunMs() {
@@ -112,6 +121,6 @@ final class AttemptProgress {
   }
 
   private double estimateSaveWorkMs() {
-    return medianSaveMs.orElse((double) saveMs * speed.saving());
+    return medianSaveMs.orElse((double) saveMs * speed);
   }
 }

@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.AttemptAssigned;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Identifiers;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -39,6 +41,9 @@ final class LateAttempts {
 
   /** A run's duplicates and pending moves take at most a tenth of the cluster, rounded up. */
   private static final int SLOTS_PER_EXTRA_RESERVATION = 10;
+
+  /** A machine's present speed says nothing about a long time without lease requests. */
+  private static final long MAX_SAMPLE_INTERVAL_MS = 3000;
 
   /** A shorter save is not compared with the median. */
   private static final long MIN_LATE_SAVE_MS = 2000;
@@ -64,9 +69,12 @@ final class LateAttempts {
   private static final class LiveAttempt {
     final WorkerId worker;
     final AttemptProgress progress;
+    long sampleNanos;
     long outputBytes;
+    boolean isSaveRecorded;
 
-    LiveAttempt(WorkerId worker, AttemptProgress progress) {
+    LiveAttempt(WorkerId worker, AttemptProgress progress, long nowNanos) {
+      this.sampleNanos = nowNanos;
       this.worker = worker;
       this.progress = progress;
     }
@@ -81,7 +89,7 @@ final class LateAttempts {
   private final ClusterState cluster;
   private final WorkerPool workers;
   private final SlowMachines slowMachines;
-  private final LongSupplier logTimeMs;
+  private final LongSupplier clockNanos;
   private final Proposer proposer;
   private final Map<WorkerId, Map<TaskKey, LiveAttempt>> attemptsByWorker = new HashMap<>();
   private final Map<TaskKey, LiveAttempt> lateAttempts = new LinkedHashMap<>();
@@ -90,12 +98,12 @@ final class LateAttempts {
       ClusterState cluster,
       WorkerPool workers,
       SlowMachines slowMachines,
-      LongSupplier logTimeMs,
+      LongSupplier clockNanos,
       Proposer proposer) {
     this.cluster = cluster;
     this.workers = workers;
     this.slowMachines = slowMachines;
-    this.logTimeMs = logTimeMs;
+    this.clockNanos = clockNanos;
     this.proposer = proposer;
   }
 
@@ -111,10 +119,7 @@ final class LateAttempts {
     getAttempts(worker)
         .computeIfAbsent(
             new TaskKey(schedule, task),
-            _ ->
-                new LiveAttempt(
-                    worker,
-                    new AttemptProgress(estimatedMs, attempt.getAssignedAtRunningTimeMs())));
+            _ -> new LiveAttempt(worker, new AttemptProgress(estimatedMs), clockNanos.getAsLong()));
   }
 
   void removeAttempt(RunSchedule schedule, int task, WorkerId worker) {
@@ -144,17 +149,22 @@ final class LateAttempts {
       return false;
     }
     SlowMachines.Speed speed = slowMachines.getSpeed(workers.getMachine(worker));
-    long timeMs = logTimeMs.getAsLong();
+    long nowNanos = clockNanos.getAsLong();
     boolean hasLateAttempt = false;
     for (var entry : attempts.entrySet()) {
       TaskKey key = entry.getKey();
       LiveAttempt attempt = entry.getValue();
+      long intervalMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - attempt.sampleNanos);
+      attempt.sampleNanos = nowNanos;
       attempt.progress.addSample(
-          RunStates.getRunningTimeMs(key.getRun().getHeader(), timeMs),
-          key.schedule().getActivity(key.task()),
+          RunStates.isRunning(key.getRun().getHeader())
+              ? Math.min(intervalMs, MAX_SAMPLE_INTERVAL_MS)
+              : 0,
+          getMinAgeMs(key.getRun(), key.task()),
+          getActivity(key),
           speed);
       if (attempt.outputBytes > 0 && attempt.progress.getSaveMs() >= MIN_LATE_SAVE_MS) {
-        attempt.progress.setMedianSaveMs(slowMachines.estimateSaveMs(attempt.outputBytes));
+        compareSave(attempt);
       }
       if (chooseRemedy(key, attempt) != Remedy.NONE) {
         hasLateAttempt = true;
@@ -168,7 +178,7 @@ final class LateAttempts {
 
   /**
    * Gives free slots to the late attempts of {@code schedule} that are on a slow machine or
-   * critical, and at least as urgent as its ready tasks.
+   * critical, and whose delay makes them at least as urgent as its ready tasks.
    */
   void replaceUrgentAttempts(RunSchedule schedule) {
     if (lateAttempts.isEmpty()) {
@@ -179,7 +189,8 @@ final class LateAttempts {
     replaceAttempts(
         (key, attempt) ->
             key.schedule().equals(schedule)
-                && key.getPriority() >= minPriority
+                && (double) key.getPriority() + attempt.progress.estimateRemainingMs()
+                    >= (double) minPriority
                 && (graph.getTask(key.task()).getCritical()
                     || slowMachines.getReasons().containsKey(workers.getMachine(attempt.worker))));
   }
@@ -187,6 +198,16 @@ final class LateAttempts {
   /** Gives the slots that no ready task can use to late attempts. */
   void fillIdleSlots() {
     replaceAttempts((_, _) -> true);
+  }
+
+  private void compareSave(LiveAttempt attempt) {
+    slowMachines.estimateSaveMs(attempt.outputBytes).ifPresent(attempt.progress::setMedianSaveMs);
+    if (attempt.progress.isSaveOverdue() && !attempt.isSaveRecorded) {
+      // If the attempt is replaced, no result ever shows that its machine is slow.
+      attempt.isSaveRecorded = true;
+      slowMachines.recordSave(
+          workers.getMachine(attempt.worker), attempt.outputBytes, attempt.progress.getSaveMs());
+    }
   }
 
   private void replaceAttempts(BiPredicate<TaskKey, LiveAttempt> filter) {
@@ -230,10 +251,6 @@ final class LateAttempts {
         .log("{} a late attempt", remedy == Remedy.MOVE ? "moving" : "duplicating");
     schedule.reserveExtraCapacity(task, target.get());
     proposer.proposeRecord(schedule, task, createRecord(key, remedy, target.get()));
-    if (attempt.progress.isSaveOverdue()) {
-      // This save will probably never complete, and so never show that the machine is slow.
-      slowMachines.recordSave(machine, attempt.outputBytes, attempt.progress.getSaveMs());
-    }
   }
 
   private LogRecord.Builder createRecord(TaskKey key, Remedy remedy, WorkerId target) {
@@ -275,7 +292,7 @@ final class LateAttempts {
    */
   private double estimateReceiverWorkMs(TaskKey key) {
     Run run = key.getRun();
-    long nowMs = RunStates.getRunningTimeMs(run.getHeader(), logTimeMs.getAsLong());
+
     double workMs = 0;
     for (int receiver : run.getGraph().getTask(key.task()).getReceiversList()) {
       TaskState state = run.getTask(receiver);
@@ -287,13 +304,26 @@ final class LateAttempts {
           || run.getGraph().getTask(receiver).getReceiversCount() > 0) {
         return Double.POSITIVE_INFINITY;
       }
-      workMs =
-          Math.max(
-              workMs,
-              MAX_RECEIVER_WORK_SHARE
-                  * (double) (nowMs - state.getCurrent().getAssignedAtRunningTimeMs()));
+      workMs = Math.max(workMs, MAX_RECEIVER_WORK_SHARE * (double) getMinAgeMs(run, receiver));
     }
     return workMs;
+  }
+
+  /**
+   * An early start stays in SAVING_OUTPUTS until its producers have succeeded, which is no delay.
+   */
+  private static ActivityReport.Activity getActivity(TaskKey key) {
+    ActivityReport.Activity activity = key.schedule().getActivity(key.task());
+    return activity == ActivityReport.Activity.SAVING_OUTPUTS
+            && key.getRun().hasUncommittedInputs(key.task())
+        ? ActivityReport.Activity.WAITING_FOR_SLOT
+        : activity;
+  }
+
+  /** Returns the running time from the attempt's assignment to the last applied record. */
+  private long getMinAgeMs(Run run, int task) {
+    return cluster.getRunningTimeMs(run)
+        - run.getTask(task).getCurrent().getAssignedAtRunningTimeMs();
   }
 
   private Map<TaskKey, LiveAttempt> getAttempts(WorkerId worker) {

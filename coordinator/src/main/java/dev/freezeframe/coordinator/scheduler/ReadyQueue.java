@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -162,16 +163,19 @@ final class ReadyQueue {
 
   /**
    * Returns the least urgent task, if it would wait longer for a fast machine than a slow one
-   * takes: the backlog is several times {@code slotCount}, or has stopped moving.
+   * takes: the backlog is several times {@code slotCount}, or has stopped moving. A task with
+   * channels needs the latter, since it is costly to move.
    */
-  OptionalInt findTaskForSlowMachine(long slotCount, long nowNanos) {
+  OptionalInt findTaskForSlowMachine(long slotCount, long nowNanos, IntPredicate hasChannels) {
     stallStartNanos = OptionalLong.of(stallStartNanos.orElse(nowNanos));
+    if (unrestrictedTasks.isEmpty()) {
+      return OptionalInt.empty();
+    }
     boolean waitsLong =
-        unrestrictedTasks.size() > MIN_BACKLOG_PER_SLOT * slotCount
+        (unrestrictedTasks.size() > MIN_BACKLOG_PER_SLOT * slotCount
+                && !hasChannels.test(unrestrictedTasks.last()))
             || nowNanos - stallStartNanos.getAsLong() >= STALL_TIMEOUT.toNanos();
-    return waitsLong && !unrestrictedTasks.isEmpty()
-        ? OptionalInt.of(unrestrictedTasks.last())
-        : OptionalInt.empty();
+    return waitsLong ? OptionalInt.of(unrestrictedTasks.last()) : OptionalInt.empty();
   }
 
   List<InputLocality> getLocalities(int task) {

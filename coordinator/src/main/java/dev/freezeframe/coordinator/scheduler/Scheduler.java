@@ -46,7 +46,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 
 /**
  * Proposes assignments. The run that uses the fewest CPUs goes first, and within it the task with
@@ -141,12 +140,12 @@ public final class Scheduler implements StateListener, SessionListener {
       ControlThread thread,
       Duration fenceTimeout,
       int maxTasksPerStep,
-      boolean replacesLateAttempts,
-      LongSupplier logTimeMs) {
+      boolean replacesLateAttempts) {
     this.maxTasksPerStep = maxTasksPerStep;
     this.replacesLateAttempts = replacesLateAttempts;
     this.lateAttempts =
-        new LateAttempts(cluster, workers, health.slowMachines, logTimeMs, this::proposeTaskRecord);
+        new LateAttempts(
+            cluster, workers, health.slowMachines, thread::getNanoTime, this::proposeTaskRecord);
     this.cluster = cluster;
     this.proposals = proposals;
     this.sessions = sessions;
@@ -550,7 +549,11 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   private boolean placeOnSlowWorker(RunSchedule schedule, ReadyQueue queue) {
-    OptionalInt task = queue.findTaskForSlowMachine(workers.getSlotCount(), thread.getNanoTime());
+    OptionalInt task =
+        queue.findTaskForSlowMachine(
+            workers.getSlotCount(),
+            thread.getNanoTime(),
+            schedule.getRun().getGraph()::hasChannels);
     return task.isPresent()
         && workers
             .findSlowWorker(queue.requirements)

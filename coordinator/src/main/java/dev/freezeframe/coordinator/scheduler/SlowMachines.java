@@ -51,7 +51,7 @@ final class SlowMachines {
   }
 
   /** A machine's speeds as fractions of the median ones. Each is 1 unless it counts as slow. */
-  record Speed(double computing, double saving) {
+  record Speed(double computing, double transferring) {
     static final Speed NORMAL = new Speed(1, 1);
   }
 
@@ -150,13 +150,13 @@ final class SlowMachines {
             .toList();
     for (Finding finding : findings) {
       if (nextReasons.size() < maxCount || nextReasons.containsKey(finding.machine())) {
-        // Saving needs CPU time too.
+        // Transfers need CPU time too.
         double speed = Math.max(MIN_RELATIVE_SPEED, finding.relativeSpeed());
         nextSpeeds.merge(
             finding.machine(),
             new Speed(finding.activity().equals(COMPUTING) ? speed : 1, speed),
             (first, second) ->
-                new Speed(Math.min(first.computing(), second.computing()), first.saving()));
+                new Speed(Math.min(first.computing(), second.computing()), first.transferring()));
         nextReasons.putIfAbsent(
             finding.machine(),
             "its machine %s at %d%% of the median speed"

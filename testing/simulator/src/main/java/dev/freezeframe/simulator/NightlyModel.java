@@ -178,7 +178,11 @@ final class NightlyModel {
                 (MEDIAN_LARGE_OUTPUT_BYTES
                     * Math.min(Math.exp(random.nextGaussian()), MAX_SIZE_FACTOR))
             : SMALL_OUTPUT_BYTES;
-    long transferMs = sizeBytes / SimulatedWorker.TRANSFER_BYTES_PER_MS;
+    long inputBytes =
+        dependencies.stream()
+            .mapToLong(task -> simulation.outputBytes.getOrDefault(task, 0L))
+            .sum();
+    long transferMs = (inputBytes + sizeBytes) / SimulatedWorker.TRANSFER_BYTES_PER_MS;
     simulation.outputBytes.put(tasks.size(), sizeBytes);
     // As in the benchmark, an estimate is off by about 20%.
     long estimatedMs =

@@ -263,6 +263,10 @@ final class SimulatedAttempt implements TaskExecution {
         .findAny();
   }
 
+  boolean isDuplicate() {
+    return TaskStates.isDuplicate(simulation.state.getTask(id), id.getNumber());
+  }
+
   private boolean canConnectTo(SimulatedAttempt other) {
     return simulation.network.canConnect(worker.getProcess(), other.worker.getProcess());
   }

@@ -27,13 +27,22 @@ final class TailMain implements Runnable {
   @Option(names = "--no-estimates", description = "Give no task an estimated duration.")
   boolean lacksEstimates;
 
+  @Option(
+      names = "--slowness",
+      split = ",",
+      description = "The rows, of: ${COMPLETION-CANDIDATES}.")
+  List<NightlyModel.Slowness> slownesses = List.of(NightlyModel.Slowness.values());
+
+  @Option(names = "--policy", split = ",", description = "The rows, of: ${COMPLETION-CANDIDATES}.")
+  List<NightlyModel.Policy> policies = List.of(NightlyModel.Policy.values());
+
   @Override
   public void run() {
     System.out.println("Simulated seconds, as mean / maximum.");
     System.out.printf(
         "%-10s %-10s %15s %15s %15s%n", "slowness", "policy", "total", "tail", "extra attempts");
-    for (NightlyModel.Slowness slowness : NightlyModel.Slowness.values()) {
-      for (NightlyModel.Policy policy : NightlyModel.Policy.values()) {
+    for (NightlyModel.Slowness slowness : slownesses) {
+      for (NightlyModel.Policy policy : policies) {
         List<NightlyModel.Outcome> outcomes =
             IntStream.rangeClosed(1, seedCount)
                 .parallel()

@@ -42,6 +42,17 @@ final class StragglerTest {
   }
 
   @Test
+  void slowMachineTakesNoSenderFromALongBacklog() {
+    setWithheldCpuPercent(firstWorker, 56);
+    IntStream.range(0, 40).forEach(_ -> scenario.addTask(computeFor(2)).addReceivers(40));
+    scenario.addTask(computeFor(2));
+    scenario.startRun();
+    scenario.finishRun();
+
+    assertThat(listTasksOn(firstWorker)).isEmpty();
+  }
+
+  @Test
   void slowMachineTakesATaskIfTheOthersStayBusy() {
     setWithheldCpuPercent(firstWorker, 56);
     IntStream.range(0, 3).forEach(_ -> scenario.addTask(computeFor(200)));

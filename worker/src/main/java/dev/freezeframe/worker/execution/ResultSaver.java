@@ -17,7 +17,6 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.OutboundState;
-import dev.freezeframe.protocol.OutputUse;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -57,11 +56,10 @@ final class ResultSaver {
 
     List<FileEntry> collectOutputs(BlobSink sink) throws IOException;
 
-    /** Returns a collector that lets the consumers of large outputs start before they are saved. */
+    /** Returns a collector that reports large outputs, for early starts and to show a slow save. */
     default OutputCollector reportStoredOutputs(
         AttemptSpecification specification, TaskExecution.Listener listener) {
-      if (specification.hasOverlay()
-          || specification.getOutputUse() == OutputUse.OUTPUT_USE_FINAL) {
+      if (specification.hasOverlay()) {
         return this;
       }
       return sink -> {
