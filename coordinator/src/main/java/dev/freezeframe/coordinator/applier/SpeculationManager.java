@@ -57,7 +57,7 @@ public final class SpeculationManager {
     return allowsDuplicates(run.getGraph(), task)
         && canReplaceAttempt(run, task)
         && !state.hasUnreapedLoser()
-        && state.getLastDuplicateNumber() <= state.getCurrent().getNumber();
+        && !TaskStates.hasHadDuplicate(state);
   }
 
   static void applyDuplicateAssigned(Run run, AttemptAssigned assigned, ClusterState cluster) {

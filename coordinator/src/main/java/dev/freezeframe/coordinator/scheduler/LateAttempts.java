@@ -278,7 +278,9 @@ final class LateAttempts {
       return Remedy.DUPLICATE;
     }
     return SpeculationManager.canReplaceAttempt(run, task)
-            // The time of a receiver may be that of its senders.
+            // A new attempt may fail as the duplicate did.
+&& !TaskStates.hasHadDuplicate(run.getTask(task))
+// The time of a receiver may be that of its senders.
             && run.getGraph().getSenders(task).length == 0
             && EarlierAttempts.listWorkersMovedFrom(run.getTask(task)).size() < MAX_MOVE_COUNT
             && attempt.progress.benefitsFromMove(estimateReceiverWorkMs(key))
