@@ -25,6 +25,8 @@ class WorkflowSchemaTest {
           """
           true  | "run": "x", "inputs": ["w.json"], "outputs": "out", "needs": [], "sends_to": null
           true  | "run": "x", "env": {"A": 1}, "timeout": "1h30m", "estimated_duration": "1.5s"
+          true  | "run": "x", "speculate": true
+          false | "run": "x", "speculate": "often"
           true  | "run": "x", "retries": 100, "resources": {"cpus": 0.5, "memory": "2 GiB"}
           true  | "run": "x", "resources": {"labels": {"cc": "14"}, "pool": "link"}
           true  | "run": "x", "on_pause": "continue"

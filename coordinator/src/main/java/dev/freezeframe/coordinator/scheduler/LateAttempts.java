@@ -279,8 +279,8 @@ final class LateAttempts {
     }
     return SpeculationManager.canReplaceAttempt(run, task)
             // A new attempt may fail as the duplicate did.
-&& !TaskStates.hasHadDuplicate(run.getTask(task))
-// The time of a receiver may be that of its senders.
+            && !TaskStates.hasHadDuplicate(run.getTask(task))
+            // The time of a receiver may be that of its senders.
             && run.getGraph().getSenders(task).length == 0
             && EarlierAttempts.listWorkersMovedFrom(run.getTask(task)).size() < MAX_MOVE_COUNT
             && attempt.progress.benefitsFromMove(estimateReceiverWorkMs(key))
