@@ -64,6 +64,9 @@ final class RunSchedule {
   /** For a task's duplicate, or for the next attempt of a task that is being moved. */
   private final Map<Integer, Reservation> extraReservations = new HashMap<>();
 
+  /** By task. A worker does not repeat its report when a duplicate is promoted. */
+  private final Map<Integer, ActivityReport> duplicateActivities = new HashMap<>();
+
   private PoolOccupancy poolOccupancy;
   private final SnapshotList<ActivityReport.Activity> activities = new SnapshotList<>(List.of());
   private final BitSet proposedTasks = new BitSet();
@@ -220,6 +223,12 @@ final class RunSchedule {
       dequeueTask(task);
     }
     placementPlan.synchronizeTask(task);
+    if (!duplicateActivities.isEmpty() && !state.hasDuplicate()) {
+      ActivityReport report = duplicateActivities.remove(task);
+      if (report != null && run.isCurrent(report.getAttempt(), TaskState.Phase.ASSIGNED)) {
+        setActivity(task, report);
+      }
+    }
   }
 
   private void enqueueTask(int task) {
@@ -383,6 +392,10 @@ final class RunSchedule {
     activities.set(task, report.getActivity());
     yieldingTasks.clear(task);
     synchronizeTask(task);
+  }
+
+  void setDuplicateActivity(ActivityReport report) {
+    duplicateActivities.put(report.getAttempt().getTask(), report);
   }
 
   /** Gives back the attempt's CPU slots until its activity changes. */

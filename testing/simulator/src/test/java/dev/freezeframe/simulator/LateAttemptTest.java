@@ -1,5 +1,7 @@
 package dev.freezeframe.simulator;
 
+import dev.freezeframe.protocol.ActivityReport;
+
 import static dev.freezeframe.simulator.Scenario.computeFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -146,6 +148,9 @@ final class LateAttemptTest {
     startDuplicate(computeFor(60));
 
     simulation.crashNode(scenario.getWorkerOf(0), Duration.ofHours(1));
+    scenario.waitUntil(() -> scenario.getTask(0).getCurrent().getNumber() == 2);
+
+    assertThat(scenario.getStatus().scheduling().activities()).containsExactly(ActivityReport.Activity.EXECUTING);
 
     assertThat(scenario.finishRun()).containsExactly(2);
     assertThat(listCauses()).containsExactly(SupersessionCause.WORKER_LOST);
