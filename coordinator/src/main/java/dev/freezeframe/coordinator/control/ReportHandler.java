@@ -50,7 +50,6 @@ final class ReportHandler implements SessionListener {
   public void onReport(WorkerSession session, WorkerReport report) {
     for (ActivityReport activity : report.getActivitiesList()) {
       findRun(session, activity.getAttempt(), Assignment.Disposition.EXECUTE)
-          
           .ifPresent(run -> scheduler.onActivity(run, activity));
     }
     for (LocalOutputs outputs : report.getLocalOutputsList()) {

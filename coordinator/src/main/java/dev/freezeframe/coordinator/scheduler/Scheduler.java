@@ -252,12 +252,15 @@ public final class Scheduler implements StateListener, SessionListener {
   }
 
   public void onActivity(Run run, ActivityReport report) {
-    updateSchedule(run, schedule -> {
-  if (run.isDuplicate(report.getAttempt())) {
-    schedule.setDuplicateActivity(report);
-  } else {
-    schedule.setActivity(report.getAttempt().getTask(), report);
-  }});
+    updateSchedule(
+        run,
+        schedule -> {
+          if (run.isDuplicate(report.getAttempt())) {
+            schedule.setDuplicateActivity(report);
+          } else {
+            schedule.setActivity(report.getAttempt().getTask(), report);
+          }
+        });
   }
 
   public void onLocalOutputs(Run run, LocalOutputs outputs) {

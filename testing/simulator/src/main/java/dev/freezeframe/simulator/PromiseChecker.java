@@ -203,17 +203,23 @@ final class PromiseChecker {
     }
   }
 
-  /** Checks that each duplicate has the epoch's cut or is dead, unless its task {@code isMissing}. */
+  /**
+   * Checks that each duplicate has the epoch's cut or is dead, unless its task {@code isMissing}.
+   */
   void checkDuplicateCuts(RunHeader header, List<TaskState> tasks, IntPredicate isMissing) {
     for (int task = 0; task < tasks.size(); task++) {
       if (tasks.get(task).hasDuplicate() && !isMissing.test(task)) {
         simulation.countEvent("duplicates that counted as frozen");
         AttemptState duplicate = tasks.get(task).getDuplicate();
-        AttemptId attempt = Identifiers.createAttemptId(header.getId(), task, duplicate.getNumber());
+        AttemptId attempt =
+            Identifiers.createAttemptId(header.getId(), task, duplicate.getNumber());
         Property.P1_TRUTHFUL_FREEZE.check(
             getHistory(attempt).recordedCuts.containsKey(new Epoch(header.getEpoch()))
                 || isDead(attempt, duplicate.getWorker()),
-            () -> "the duplicate " + Identifiers.toBundleId(attempt) + " counts as frozen without a cut");
+            () ->
+                "the duplicate "
+                    + Identifiers.toBundleId(attempt)
+                    + " counts as frozen without a cut");
       }
     }
   }

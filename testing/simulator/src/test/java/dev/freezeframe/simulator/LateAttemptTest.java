@@ -1,12 +1,11 @@
 package dev.freezeframe.simulator;
 
-import dev.freezeframe.protocol.ActivityReport;
-
 import static dev.freezeframe.simulator.Scenario.computeFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.epoch.MissingTask;
+import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.AttemptState.SupersessionCause;
@@ -150,7 +149,8 @@ final class LateAttemptTest {
     simulation.crashNode(scenario.getWorkerOf(0), Duration.ofHours(1));
     scenario.waitUntil(() -> scenario.getTask(0).getCurrent().getNumber() == 2);
 
-    assertThat(scenario.getStatus().scheduling().activities()).containsExactly(ActivityReport.Activity.EXECUTING);
+    assertThat(scenario.getStatus().scheduling().activities())
+        .containsExactly(ActivityReport.Activity.EXECUTING);
 
     assertThat(scenario.finishRun()).containsExactly(2);
     assertThat(listCauses()).containsExactly(SupersessionCause.WORKER_LOST);
