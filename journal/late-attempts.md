@@ -46,7 +46,7 @@ So these figures do not show that the real tail falls below 12 s. The gain is in
 ## What failed
 
 - **Moved tests restarted their collector**, 14 times in one build. A machine that was known to be slow got the least urgent task, which was a test, lost it to a move, and got the next. It now takes no task with
-  channels from a moving backlog. By itself that rule changes nothing (79.3 against 78.9 s, and 84.4 against 84.3 s). With moves it cut the extra attempts from up to 39 to 2.
+  channels from a moving backlog. By itself that rule changes nothing (79.3 against 78.9 s, and 84.4 against 84.3 s). With moves, and together with the change of clock below, it cut the extra attempts from up to 39 to 2.
 - **An overdue save was recorded only when its attempt was replaced**, but only the attempts of a slow machine are replaced in a busy cluster. It is now recorded when it becomes overdue.
 - **Ages came from the leader's view of the run's running time**, which jumped by days in some seeds, presumably at a step of the simulated wall clock. Saves of 100 s then looked cheaper than a rerun. Samples now use the monotonic clock, and the last applied record bounds the age from below.
 - **The task's estimate as a bound for a save of unknown size** was dropped without a measurement: one stalled peer would rerun every short task that saves to it.
