@@ -111,7 +111,8 @@ public record BuildOptions(
   public TaskPlan.Builder createPhonyTask(String name) {
     return createTask(name, "true")
         .setEdge(EdgePlan.newBuilder().setPhony(true))
-        .setEstimatedDurationMs(1);
+        .setEstimatedDurationMs(1)
+        .setIsDurationGuessed(true);
   }
 
   /** Returns a task with the environment and the labels. */

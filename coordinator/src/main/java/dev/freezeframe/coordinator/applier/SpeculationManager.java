@@ -31,15 +31,27 @@ public final class SpeculationManager {
   /** Returns whether the task has a live attempt that another one may replace. */
   public static boolean canReplaceAttempt(Run run, int task) {
     TaskState state = run.getTask(task);
-    AttemptState attempt = state.getCurrent();
     return RunStates.isRunning(run.getHeader())
         && state.getPhase() == TaskState.Phase.ASSIGNED
         && !state.hasDuplicate()
         && run.haveDependenciesSucceeded(task)
-        && !attempt.getSuspended()
-        && !attempt.getIsDebugged()
-        && attempt.getCommittedHitOrdinal() == 0
-        && !RunStates.hasBreakpoint(run.getHeader(), run.getGraph().getTaskName(task));
+        && !TaskStates.isSuspended(state)
+        && !isBeingDebugged(run, task);
+  }
+
+  public static boolean isBeingDebugged(Run run, int task) {
+    AttemptState attempt = run.getTask(task).getCurrent();
+    return attempt.getIsDebugged()
+        || attempt.getCommittedHitOrdinal() > 0
+        || RunStates.hasBreakpoint(run.getHeader(), run.getGraph().getTaskName(task));
+  }
+
+  /** Returns the tasks that have started from the unsaved outputs of the current attempt. */
+  public static List<Integer> listEarlyConsumers(Run run, int task) {
+    return Arrays.stream(run.getGraph().getDependents(task))
+        .filter(run::hasUncommittedInputs)
+        .boxed()
+        .toList();
   }
 
   /** Returns whether two attempts of the task may execute at once. */
@@ -57,7 +69,7 @@ public final class SpeculationManager {
     return allowsDuplicates(run.getGraph(), task)
         && canReplaceAttempt(run, task)
         && !state.hasUnreapedLoser()
-        && !TaskStates.hasHadDuplicate(state);
+        && !state.getCurrent().getWasDuplicated();
   }
 
   static void applyDuplicateAssigned(Run run, AttemptAssigned assigned, ClusterState cluster) {
@@ -79,6 +91,7 @@ public final class SpeculationManager {
     run.setTask(
         task,
         state.toBuilder()
+            .setCurrent(state.getCurrent().toBuilder().setWasDuplicated(true))
             .setLastDuplicateNumber(assigned.getAttempt().getNumber())
             .setDuplicate(
                 AttemptState.newBuilder()
@@ -135,14 +148,11 @@ public final class SpeculationManager {
   /** Makes the duplicate the current attempt, and supersedes that for {@code cause}. */
   static void promoteDuplicate(
       Run run, int task, AttemptState.SupersessionCause cause, ClusterState cluster) {
-    // They have started from the local outputs of the attempt that is being superseded.
-    List<Integer> earlyConsumers =
-        Arrays.stream(run.getGraph().getDependents(task))
-            .filter(run::hasUncommittedInputs)
-            .boxed()
-            .toList();
     Supersession.supersedeWithConsumers(
-        run, earlyConsumers, AttemptState.SupersessionCause.UPSTREAM_SUPERSEDED, cluster);
+        run,
+        listEarlyConsumers(run, task),
+        AttemptState.SupersessionCause.UPSTREAM_SUPERSEDED,
+        cluster);
     TaskState state = run.getTask(task);
     AttemptState loser = state.getCurrent();
     TaskState.Builder next =

@@ -23,8 +23,11 @@ final class AttemptProgress {
    */
   private static final double MIN_DELAY_PER_DISCARDED_WORK = 0.5;
 
-  /** A machine still counts as slow for some seconds after a single stall. */
+  /** A machine that counts as slow only briefly causes no further attempt. */
   private static final double MIN_DELAY_MS = 3000;
+
+  /** Without evidence that the machine is slow, a shorter delay may be a stall of any node. */
+  private static final double MIN_UNEXPLAINED_DELAY_MS = 10_000;
 
   /**
    * Concurrent saves and slow peers make the rates of healthy machines vary by up to this factor.
@@ -85,22 +88,35 @@ final class AttemptProgress {
 
   /** Returns whether the attempt has been saving for longer than a healthy machine would. */
   boolean isSaveOverdue() {
-    return medianSaveMs.isPresent() && saveMs > MAX_NORMAL_SAVE_FACTOR * medianSaveMs.getAsDouble();
+    return medianSaveMs.isPresent()
+        && saveMs >= MIN_UNEXPLAINED_DELAY_MS
+        && saveMs > MAX_NORMAL_SAVE_FACTOR * medianSaveMs.getAsDouble();
   }
 
-  boolean benefitsFromDuplicate() {
+  double getWorkMs() {
+    return workMs;
+  }
+
+  /** Returns whether the machine's speed, or an overdue save, makes a new attempt faster. */
+  boolean isLate() {
     return estimateRemainingMs() > estimateRerunMs() + MIN_GAIN_MS
-        || (estimatedMs.isPresent()
-            && elapsedMs + (double) saveMs
-                > MAX_NORMAL_DURATION_FACTOR * (double) estimatedMs.getAsLong() + MIN_GAIN_MS);
+        && computeDelayMs() >= MIN_DELAY_MS;
   }
 
-  /** {@code receiverWorkMs} is the work that other tasks have to repeat at the same time. */
-  boolean benefitsFromMove(double receiverWorkMs) {
-    double delayMs = elapsedMs - workMs + Math.max(0, (double) saveMs - estimateSaveWorkMs());
-    return estimateRemainingMs()
-            > MIN_MOVE_SPEEDUP * Math.max(estimateRerunMs(), receiverWorkMs) + MIN_GAIN_MS
-        && delayMs >= Math.max(MIN_DELAY_MS, MIN_DELAY_PER_DISCARDED_WORK * workMs);
+  boolean hasExceededEstimate() {
+    return estimatedMs.isPresent()
+        && exceedsEstimate(elapsedMs + (double) saveMs, estimatedMs.getAsLong());
+  }
+
+  static boolean exceedsEstimate(double durationMs, long estimatedMs) {
+    return durationMs
+        > MAX_NORMAL_DURATION_FACTOR * (double) estimatedMs + MIN_UNEXPLAINED_DELAY_MS;
+  }
+
+  /** {@code repetitionMs} is the time of a rerun, with the other attempts that a move discards. */
+  boolean benefitsFromMove(double repetitionMs) {
+    return estimateRemainingMs() > MIN_MOVE_SPEEDUP * repetitionMs + MIN_GAIN_MS
+        && computeDelayMs() >= Math.max(MIN_DELAY_MS, MIN_DELAY_PER_DISCARDED_WORK * workMs);
   }
 
   double estimateRemainingMs() {
@@ -113,7 +129,11 @@ final class AttemptProgress {
     return Math.max(estimateSaveWorkMs() / speed - (double) saveMs, (double) saveMs);
   }
 
-  private double estimateRerunMs() {
+  private double computeDelayMs() {
+    return elapsedMs - workMs + Math.max(0, (double) saveMs - estimateSaveWorkMs());
+  }
+
+  double estimateRerunMs() {
     if (saveMs > 0) {
       return workMs + estimateSaveWorkMs();
     }

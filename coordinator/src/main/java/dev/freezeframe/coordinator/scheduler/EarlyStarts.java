@@ -90,6 +90,9 @@ final class EarlyStarts {
     List<LocalOutputs> inputs = listInputs(task, worker);
     return !inputs.isEmpty()
         && UncommittedInputs.canStart(run, task, inputs)
+        // The success of the duplicate would supersede the task.
+        && inputs.stream()
+            .noneMatch(input -> run.getTask(input.getAttempt().getTask()).hasDuplicate())
         // At its hit, the inputs could not be downloaded and a step could not finish the task.
         && !RunStates.hasBreakpoint(run.getHeader(), run.getGraph().getTaskName(task))
         && InputLocality.countRemoteBytes(run, task, workers.getMachine(worker), workers)

@@ -13,18 +13,23 @@ import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.MachineId;
+import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +46,9 @@ final class LateAttempts {
 
   /** A run's duplicates and pending moves take at most a tenth of the cluster, rounded up. */
   private static final int SLOTS_PER_EXTRA_RESERVATION = 10;
+
+  /** Bounds the work of a pass. Those that are left out return with the next lease request. */
+  private static final int MAX_LATE_ATTEMPT_COUNT = 128;
 
   /** A machine's present speed says nothing about a long time without lease requests. */
   private static final long MAX_SAMPLE_INTERVAL_MS = 3000;
@@ -92,7 +100,7 @@ final class LateAttempts {
   private final LongSupplier clockNanos;
   private final Proposer proposer;
   private final Map<WorkerId, Map<TaskKey, LiveAttempt>> attemptsByWorker = new HashMap<>();
-  private final Map<TaskKey, LiveAttempt> lateAttempts = new LinkedHashMap<>();
+  private final SequencedMap<TaskKey, LiveAttempt> lateAttempts = new LinkedHashMap<>();
 
   LateAttempts(
       ClusterState cluster,
@@ -112,11 +120,9 @@ final class LateAttempts {
     TaskPlan plan = schedule.getRun().getGraph().getTask(task);
     AttemptState attempt = schedule.getRun().getTask(task).getCurrent();
     WorkerId worker = WorkerId.of(attempt.getWorker());
-    OptionalLong estimatedMs =
-        plan.hasEstimatedDurationMs()
-            ? OptionalLong.of(plan.getEstimatedDurationMs())
-            : OptionalLong.empty();
-    getAttempts(worker)
+    OptionalLong estimatedMs = EstimateAccuracy.findEstimateMs(plan);
+    attemptsByWorker
+        .computeIfAbsent(worker, _ -> new LinkedHashMap<>())
         .computeIfAbsent(
             new TaskKey(schedule, task),
             _ -> new LiveAttempt(worker, new AttemptProgress(estimatedMs), clockNanos.getAsLong()));
@@ -134,12 +140,15 @@ final class LateAttempts {
   }
 
   void recordOutputs(RunSchedule schedule, LocalOutputs outputs) {
-    int task = outputs.getAttempt().getTask();
-    WorkerId worker = WorkerId.of(schedule.getRun().getTask(task).getCurrent().getWorker());
-    LiveAttempt attempt = getAttempts(worker).get(new TaskKey(schedule, task));
+    LiveAttempt attempt = findAttempt(new TaskKey(schedule, outputs.getAttempt().getTask()));
     if (attempt != null) {
       attempt.outputBytes = InputLocality.sumFileBytes(outputs.getEntriesList());
     }
+  }
+
+  private @Nullable LiveAttempt findAttempt(TaskKey key) {
+    WorkerId worker = WorkerId.of(key.getRun().getTask(key.task()).getCurrent().getWorker());
+    return attemptsByWorker.getOrDefault(worker, Map.of()).get(key);
   }
 
   /** Returns whether {@code worker} has a late attempt. */
@@ -168,7 +177,10 @@ final class LateAttempts {
       }
       if (chooseRemedy(key, attempt) != Remedy.NONE) {
         hasLateAttempt = true;
-        lateAttempts.put(key, attempt);
+        lateAttempts.putLast(key, attempt);
+        if (lateAttempts.size() > MAX_LATE_ATTEMPT_COUNT) {
+          lateAttempts.pollFirstEntry();
+        }
       } else if (!lateAttempts.isEmpty()) {
         lateAttempts.remove(key);
       }
@@ -214,32 +226,40 @@ final class LateAttempts {
     if (lateAttempts.isEmpty() || !workers.hasFreeCapacity()) {
       return;
     }
+    Set<Requirements> unmetRequirements = new HashSet<>();
     lateAttempts.entrySet().stream()
         .filter(entry -> filter.test(entry.getKey(), entry.getValue()))
         .map(Map.Entry::getKey)
         .sorted(Comparator.comparingLong(TaskKey::getPriority).reversed())
         .toList()
-        .forEach(this::replaceAttempt);
+        .forEach(key -> replaceAttempt(key, unmetRequirements));
   }
 
-  private void replaceAttempt(TaskKey key) {
+  private void replaceAttempt(TaskKey key, Set<Requirements> unmetRequirements) {
     LiveAttempt attempt = lateAttempts.get(key);
     RunSchedule schedule = key.schedule();
     int task = key.task();
     if (attempt == null
         || !workers.hasFreeCapacity()
         || schedule.isProposed(task)
+        || unmetRequirements.contains(schedule.getRequirements(task))
         || schedule.getExtraReservationCount()
             >= Math.ceilDiv(workers.getSlotCount(), SLOTS_PER_EXTRA_RESERVATION)) {
       return;
     }
     Remedy remedy = chooseRemedy(key, attempt);
+    if (remedy == Remedy.NONE) {
+      lateAttempts.remove(key);
+      return;
+    }
     MachineId machine = workers.getMachine(attempt.worker);
     Optional<WorkerId> target =
-        remedy == Remedy.NONE
-            ? Optional.empty()
-            : workers.findUnimpairedWorker(schedule.getRequirements(task), machine);
+        workers.findUnimpairedWorker(schedule.getRequirements(task), machine);
     if (target.isEmpty()) {
+      // An unimpaired machine may itself be free for the attempts of other machines.
+      if (slowMachines.getReasons().containsKey(machine)) {
+        unmetRequirements.add(schedule.getRequirements(task));
+      }
       return;
     }
     lateAttempts.remove(key);
@@ -248,6 +268,8 @@ final class LateAttempts {
         .addKeyValue("run", key.getRun().getId())
         .addKeyValue("task", key.getRun().getGraph().getTaskName(task))
         .addKeyValue("worker", attempt.worker)
+        .addKeyValue("remaining_ms", Math.round(attempt.progress.estimateRemainingMs()))
+        .addKeyValue("rerun_ms", Math.round(attempt.progress.estimateRerunMs()))
         .log("{} a late attempt", remedy == Remedy.MOVE ? "moving" : "duplicating");
     schedule.reserveExtraCapacity(task, target.get());
     proposer.proposeRecord(schedule, task, createRecord(key, remedy, target.get()));
@@ -269,32 +291,49 @@ final class LateAttempts {
   private Remedy chooseRemedy(TaskKey key, LiveAttempt attempt) {
     Run run = key.getRun();
     int task = key.task();
-    // Whatever benefits from a move also does from a duplicate, and few attempts do.
-    if (!attempt.progress.benefitsFromDuplicate()) {
+    AttemptProgress progress = attempt.progress;
+    if (!progress.isLate()
+        && !(progress.hasExceededEstimate() && key.schedule().estimates.areEstimatesReliable())) {
       return Remedy.NONE;
     }
     if (SpeculationManager.canDuplicateAttempt(run, task)
-        && !key.schedule().isPoolFull(key.schedule().getRequirements(task))) {
+        && !key.schedule().isPoolFull(key.schedule().getRequirements(task))
+        // Its success would discard their work, so it would cost as much as a move.
+        && SpeculationManager.listEarlyConsumers(run, task).isEmpty()) {
       return Remedy.DUPLICATE;
     }
     return SpeculationManager.canReplaceAttempt(run, task)
             // A new attempt may fail as the duplicate did.
-            && !TaskStates.hasHadDuplicate(run.getTask(task))
+            && !run.getTask(task).getCurrent().getWasDuplicated()
             // The time of a receiver may be that of its senders.
             && run.getGraph().getSenders(task).length == 0
             && EarlierAttempts.listWorkersMovedFrom(run.getTask(task)).size() < MAX_MOVE_COUNT
-            && attempt.progress.benefitsFromMove(estimateReceiverWorkMs(key))
+            && progress.benefitsFromMove(estimateRepetitionMs(key, progress.estimateRerunMs()))
         ? Remedy.MOVE
         : Remedy.NONE;
   }
 
   /**
-   * A move supersedes the task's started receivers. Their work is bounded only if they mostly wait,
-   * and have no receivers themselves.
+   * Returns how long it takes to repeat the task, in {@code rerunMs}, and all that a move
+   * supersedes with it: its early consumers after it, and its receivers beside it.
    */
+  private double estimateRepetitionMs(TaskKey key, double rerunMs) {
+    double consumerMs = 0;
+    for (int consumer : SpeculationManager.listEarlyConsumers(key.getRun(), key.task())) {
+      TaskKey consumerKey = new TaskKey(key.schedule(), consumer);
+      LiveAttempt attempt = findAttempt(consumerKey);
+      if (attempt == null || SpeculationManager.isBeingDebugged(key.getRun(), consumer)) {
+        return Double.POSITIVE_INFINITY;
+      }
+      consumerMs =
+          Math.max(consumerMs, estimateRepetitionMs(consumerKey, attempt.progress.getWorkMs()));
+    }
+    return Math.max(rerunMs + consumerMs, estimateReceiverWorkMs(key));
+  }
+
+  /** The work of a started receiver is bounded only if it mostly waits, and has no receivers. */
   private double estimateReceiverWorkMs(TaskKey key) {
     Run run = key.getRun();
-
     double workMs = 0;
     for (int receiver : run.getGraph().getTask(key.task()).getReceiversList()) {
       TaskState state = run.getTask(receiver);
@@ -326,9 +365,5 @@ final class LateAttempts {
   private long getMinAgeMs(Run run, int task) {
     return cluster.getRunningTimeMs(run)
         - run.getTask(task).getCurrent().getAssignedAtRunningTimeMs();
-  }
-
-  private Map<TaskKey, LiveAttempt> getAttempts(WorkerId worker) {
-    return attemptsByWorker.computeIfAbsent(worker, _ -> new LinkedHashMap<>());
   }
 }

@@ -50,6 +50,8 @@ final class RunSchedule {
   /** The receivers that have been restarted to make room for a member of their own cycle. */
   final BitSet relocatedTasks = new BitSet();
 
+  final EstimateAccuracy estimates = new EstimateAccuracy();
+
   private final Run run;
   private final WorkerPool workers;
   private final RetryPlacement retries;
@@ -192,6 +194,7 @@ final class RunSchedule {
     if (state.getPhase() == TaskState.Phase.SUCCEEDED
         && !state.getCurrent().getResult().getSkipped()) {
       shortTasks.recordDuration(task, state.getCurrent().getResult().getElapsedMs());
+      estimates.recordSuccess(run.getGraph().getTask(task), state.getCurrent());
     }
   }
 

@@ -19,7 +19,10 @@ import java.util.stream.Stream;
  */
 final class SlowMachines {
   private static final Duration EVALUATION_INTERVAL = Duration.ofSeconds(1);
-  private static final double MAX_RELATIVE_CPU_SHARE = 0.6;
+  private static final double MAX_RELATIVE_CPU_SHARE = 0.8;
+
+  /** Avoiding a machine costs a small cluster much of its capacity, so it has to be slower. */
+  private static final double SMALL_CLUSTER_MAX_RELATIVE_CPU_SHARE = 0.6;
 
   /** Lower, because concurrent saves and slow peers also reduce a machine's rate. */
   private static final double MAX_RELATIVE_SAVE_RATE = 0.25;
@@ -74,7 +77,7 @@ final class SlowMachines {
   void recordWithheldCpu(WorkerId worker, int withheldPercent) {
     int percent = 100 - withheldPercent;
     cpuPercents.put(worker, percent);
-    if (percent < 100 * MAX_RELATIVE_CPU_SHARE) {
+    if (percent < 100 * getMaxRelativeCpuShare()) {
       scheduleEvaluation();
     }
   }
@@ -168,13 +171,19 @@ final class SlowMachines {
     workers.setSlowMachines(reasons.keySet());
   }
 
+  private double getMaxRelativeCpuShare() {
+    return workers.getMachineCount() < MACHINES_PER_SLOW_MACHINE
+        ? SMALL_CLUSTER_MAX_RELATIVE_CPU_SHARE
+        : MAX_RELATIVE_CPU_SHARE;
+  }
+
   private Stream<Finding> findSlowCpus() {
     Map<MachineId, Integer> percents = new HashMap<>();
     cpuPercents.forEach(
         (worker, percent) -> percents.merge(workers.getMachine(worker), percent, Math::min));
     double median = computeMedian(percents.values());
     return percents.entrySet().stream()
-        .filter(entry -> entry.getValue() < MAX_RELATIVE_CPU_SHARE * median)
+        .filter(entry -> entry.getValue() < getMaxRelativeCpuShare() * median)
         .map(entry -> new Finding(entry.getKey(), entry.getValue() / median, COMPUTING));
   }
 

@@ -90,11 +90,6 @@ public final class TaskStates {
     return isDuplicate(state, attemptNumber) ? state.getDuplicate() : state.getCurrent();
   }
 
-  /** Returns whether the current attempt has been given a duplicate, live or not. */
-  public static boolean hasHadDuplicate(TaskState state) {
-    return state.getLastDuplicateNumber() > state.getCurrent().getNumber();
-  }
-
   public static int getNextAttemptNumber(TaskState state) {
     return Math.max(state.getCurrent().getNumber(), state.getLastDuplicateNumber()) + 1;
   }

@@ -14,19 +14,19 @@ final class AttemptProgressTest {
     addSamples(3600, Activity.EXECUTING, 1);
     addSamples(600, Activity.SAVING_OUTPUTS, 1);
 
-    assertThat(progress.benefitsFromDuplicate()).isFalse();
-    assertThat(progress.benefitsFromMove(0)).isFalse();
+    assertThat(progress.isLate()).isFalse();
+    assertThat(benefitsFromMove()).isFalse();
   }
 
   @Test
   void exceededEstimateJustifiesOnlyADuplicate() {
     progress = new AttemptProgress(OptionalLong.of(10_000));
-    addSamples(21, Activity.EXECUTING, 1);
-    assertThat(progress.benefitsFromDuplicate()).isFalse();
+    addSamples(30, Activity.EXECUTING, 1);
+    assertThat(progress.hasExceededEstimate()).isFalse();
 
     addSamples(600, Activity.EXECUTING, 1);
-    assertThat(progress.benefitsFromDuplicate()).isTrue();
-    assertThat(progress.benefitsFromMove(0)).isFalse();
+    assertThat(progress.hasExceededEstimate()).isTrue();
+    assertThat(benefitsFromMove()).isFalse();
   }
 
   @Test
@@ -34,11 +34,11 @@ final class AttemptProgressTest {
     progress = new AttemptProgress(OptionalLong.of(3_600_000));
     addSamples(600, Activity.EXECUTING, 1);
     addSamples(300, Activity.EXECUTING, 0.2);
-    assertThat(progress.benefitsFromDuplicate()).isTrue();
-    assertThat(progress.benefitsFromMove(0)).isFalse();
+    assertThat(progress.isLate()).isTrue();
+    assertThat(benefitsFromMove()).isFalse();
 
     addSamples(200, Activity.EXECUTING, 0.2);
-    assertThat(progress.benefitsFromMove(0)).isTrue();
+    assertThat(benefitsFromMove()).isTrue();
   }
 
   @Test
@@ -47,7 +47,7 @@ final class AttemptProgressTest {
         1000, /* minAgeMs= */ 600_000, Activity.EXECUTING, new SlowMachines.Speed(0.1, 0.1));
     addSamples(60, Activity.EXECUTING, 0.1);
 
-    assertThat(progress.benefitsFromMove(0)).isFalse();
+    assertThat(benefitsFromMove()).isFalse();
   }
 
   @Test
@@ -55,7 +55,7 @@ final class AttemptProgressTest {
     progress = new AttemptProgress(OptionalLong.of(10_000));
     addSamples(45, Activity.EXECUTING, 0.2);
 
-    assertThat(progress.benefitsFromMove(0)).isFalse();
+    assertThat(benefitsFromMove()).isFalse();
   }
 
   @Test
@@ -63,11 +63,35 @@ final class AttemptProgressTest {
     addSamples(30, Activity.EXECUTING, 1);
     progress.setMedianSaveMs(5000);
     addSamples(45, Activity.SAVING_OUTPUTS, 1);
-    assertThat(progress.benefitsFromMove(0)).isFalse();
+    assertThat(benefitsFromMove()).isFalse();
 
     addSamples(1, Activity.SAVING_OUTPUTS, 1);
-    assertThat(progress.benefitsFromMove(0)).isTrue();
-    assertThat(progress.benefitsFromMove(/* receiverWorkMs= */ 60_000)).isFalse();
+    assertThat(benefitsFromMove()).isTrue();
+    assertThat(progress.benefitsFromMove(/* repetitionMs= */ 60_000)).isFalse();
+  }
+
+  @Test
+  void briefSlowdownMakesNoAttemptLate() {
+    addSamples(60, Activity.EXECUTING, 1);
+    addSamples(3, Activity.EXECUTING, 0.1);
+    assertThat(progress.isLate()).isFalse();
+
+    addSamples(1, Activity.EXECUTING, 0.1);
+    assertThat(progress.isLate()).isTrue();
+  }
+
+  @Test
+  void briefStallOfAPeerMakesNoSaveLate() {
+    progress.setMedianSaveMs(200);
+    addSamples(9, Activity.SAVING_OUTPUTS, 1);
+    assertThat(progress.isLate()).isFalse();
+
+    addSamples(1, Activity.SAVING_OUTPUTS, 1);
+    assertThat(benefitsFromMove()).isTrue();
+  }
+
+  private boolean benefitsFromMove() {
+    return progress.benefitsFromMove(progress.estimateRerunMs());
   }
 
   private void addSamples(int seconds, Activity activity, double speed) {

@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +27,7 @@ class SlowMachinesTest {
   @BeforeEach
   void recordNormalSaves() {
     for (String id : List.of("a", "b", "c", "d")) {
-      workers.updateWorker(
-          WorkerDescriptor.newBuilder()
-              .setIncarnation(Incarnation.newBuilder().setWorker(id))
-              .setAddress(WorkerAddress.newBuilder().setWorker(id).setMachine(id))
-              .build(),
-          WorkerPool.Presence.CONNECTED);
+      addMachine(id);
       machines.recordSave(new MachineId(id), GIGABYTE, 5000);
     }
   }
@@ -46,6 +42,32 @@ class SlowMachinesTest {
         .sorted(Map.Entry.<Duration, Runnable>comparingByKey().reversed())
         .forEach(timer -> timer.getValue().run());
     assertThat(machines.getReasons()).isEmpty();
+  }
+
+  @Test
+  void moderateStealCountsOnlyFromTenMachinesOn() {
+    List.of("e", "f", "g", "h", "i").forEach(this::addMachine);
+    recordSteal(30);
+    assertThat(machines.getReasons()).isEmpty();
+
+    addMachine("j");
+    recordSteal(30);
+    assertThat(machines.getReasons()).containsOnlyKeys(SLOW);
+  }
+
+  private void recordSteal(int percent) {
+    machines.recordWithheldCpu(new WorkerId(SLOW.value()), percent);
+    List.copyOf(timers).forEach(timer -> timer.getValue().run());
+  }
+
+  private void addMachine(String id) {
+    workers.updateWorker(
+        WorkerDescriptor.newBuilder()
+            .setIncarnation(Incarnation.newBuilder().setWorker(id))
+            .setAddress(WorkerAddress.newBuilder().setWorker(id).setMachine(id))
+            .build(),
+        WorkerPool.Presence.CONNECTED);
+    machines.recordWithheldCpu(new WorkerId(id), 0);
   }
 
   @Test

@@ -186,21 +186,23 @@ public final class PlanBuilder {
     EdgeRecipe recipe = EdgeRecipe.expandRecipe(edge);
     List<FileEntry> sources = listDeclaredSources(edge);
     long sourceBytes = sources.stream().mapToLong(source -> source.getFile().getSizeBytes()).sum();
+    Optional<Long> recordedMs =
+        history
+            .findRecord(edge.getName())
+            .map(EdgeRecord::getElapsedMs)
+            .filter(elapsedMs -> elapsedMs > 0);
     TaskPlan.Builder task =
         options
             .createTask(edge.getName(), recipe.command())
             .setEdge(describeEdge(edge, recipe))
             .addAllSources(sources)
             .addAllOutputs(edge.outputs())
+            .setIsDurationGuessed(recordedMs.isEmpty())
             .setEstimatedDurationMs(
-                history
-                    .findRecord(edge.getName())
-                    .map(EdgeRecord::getElapsedMs)
-                    .filter(elapsedMs -> elapsedMs > 0)
-                    .orElse(
-                        BASE_DURATION_MS
-                            + sourceBytes / SOURCE_BYTES_PER_MS
-                            + edge.inputs().size() * DURATION_PER_INPUT_MS));
+                recordedMs.orElse(
+                    BASE_DURATION_MS
+                        + sourceBytes / SOURCE_BYTES_PER_MS
+                        + edge.inputs().size() * DURATION_PER_INPUT_MS));
     String pool = edge.statement().expandVariable("pool");
     if (graph.getPoolDepth(pool) > 0) {
       task.getRequirementsBuilder().setPool(pool);

@@ -39,19 +39,71 @@ final class LateAttemptTest {
 
   @Test
   void slowSaveIsAbandonedTogetherWithItsEarlyConsumer() {
-    addWorkflowTask(computeFor(1));
-    simulation.outputBytes.put(0, 900_000_000L);
-    addWorkflowTask(computeFor(1)).addDependencies(0);
-    for (int task = 2; task < 5; task++) {
-      addWorkflowTask(computeFor(1));
-      simulation.outputBytes.put(task, 90_000_000L);
-    }
-    scenario.startRun();
-    scenario.getWorkerOf(0).setTransferPercent(10);
+    addSlowSaveTasks();
+    startSlowSave();
 
     assertThat(scenario.finishRun()).containsExactly(2, 2, 1, 1, 1);
     // The first save would have taken 101 s.
     assertThat(scenario.getHeader().getRunningTimeMs()).isLessThan(65_000);
+  }
+
+  @Test
+  void slowSaveStaysIfItsEarlyConsumerIsBeingDebugged() {
+    addSlowSaveTasks();
+    startSlowSave();
+
+    simulation.client.commitRecord(
+        LogRecord.newBuilder()
+            .setRun(scenario.getAttempt(1).id.getRun())
+            .setAttemptDebugged(scenario.getAttempt(1).id));
+
+    assertThat(scenario.finishRun()).containsOnly(1);
+  }
+
+  @Test
+  void slowSaveStaysIfItsEarlyConsumerSendsToAReceiverThatComputes() {
+    addSlowSaveTasks().addReceivers(5);
+    addWorkflowTask(computeFor(300)).setRequirements(Requirements.newBuilder().setMilliCpus(100));
+    startSlowSave();
+
+    assertThat(scenario.finishRun()).containsOnly(1);
+  }
+
+  @Test
+  void exceededEstimateCausesNoDuplicateWhileFewEstimatesHaveProvedRight() {
+    addTasksWithEstimates(10, /* isGuess= */ false);
+
+    assertThat(scenario.finishRun()).containsOnly(1);
+    assertThat(scenario.getTask(0).getLastDuplicateNumber()).isZero();
+  }
+
+  @Test
+  void exceededEstimateCausesADuplicateAmongRightEstimates() {
+    addTasksWithEstimates(25, /* isGuess= */ false);
+
+    assertThat(scenario.finishRun()).startsWith(2, 1);
+  }
+
+  @Test
+  void exceededGuessCausesNoDuplicate() {
+    addTasksWithEstimates(25, /* isGuess= */ true);
+
+    assertThat(scenario.finishRun()).containsOnly(1);
+  }
+
+  /** Only the first attempt of task 0 exceeds its estimate. */
+  private void addTasksWithEstimates(int taskCount, boolean isGuess) {
+    for (int task = 0; task < taskCount; task++) {
+      scenario
+          .addTask(
+              attempt ->
+                  List.of(computeFor(attempt.getTask() == 0 && attempt.getNumber() == 1 ? 100 : 1)))
+          .setSpeculate(true)
+          .setEstimatedDurationMs(1000)
+          .setIsDurationGuessed(isGuess && task == 0)
+          .setRequirements(Requirements.newBuilder().setMilliCpus(900));
+    }
+    scenario.startRun();
   }
 
   @Test
@@ -196,6 +248,26 @@ final class LateAttemptTest {
     return scenario
         .addTask(_ -> instructions)
         .setRequirements(Requirements.newBuilder().setMilliCpus(900));
+  }
+
+  /** Adds a task with a large output, its consumer, which is returned, and three other saves. */
+  private TaskPlan.Builder addSlowSaveTasks() {
+    addWorkflowTask(computeFor(1));
+    simulation.outputBytes.put(0, 900_000_000L);
+    TaskPlan.Builder consumer = addWorkflowTask(computeFor(1)).addDependencies(0);
+    for (int task = 2; task < 5; task++) {
+      addWorkflowTask(computeFor(1));
+      simulation.outputBytes.put(task, 90_000_000L);
+    }
+    return consumer;
+  }
+
+  /** Returns once the consumer has been assigned before the end of the save. */
+  private void startSlowSave() {
+    scenario.startRun();
+    scenario.getWorkerOf(0).setTransferPercent(10);
+    scenario.waitUntil(() -> scenario.getTask(1).getCurrent().getUncommittedInputsCount() > 0);
+    simulation.runFor(Duration.ofMillis(100));
   }
 
   /** The machine becomes slow during the task's first instruction. */

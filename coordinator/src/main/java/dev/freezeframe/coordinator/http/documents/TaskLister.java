@@ -121,7 +121,8 @@ public final class TaskLister {
         wait.map(WaitExplainer.Wait::detail).orElse(null),
         isStopped(run.tasks().get(task))
             ? run.tasks().get(task).getEarlierList().getLast().getNumber()
-            : null);
+            : null,
+        LateAttemptLister.listLateAttempts(run.tasks().get(task)));
   }
 
   private boolean isStopped(TaskState state) {
