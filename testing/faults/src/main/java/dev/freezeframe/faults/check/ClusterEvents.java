@@ -7,12 +7,14 @@ import dev.freezeframe.faults.history.Event.HolderReply;
 import dev.freezeframe.faults.history.Event.Holders;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.RunListing;
+import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.Interval;
 import java.util.List;
 
 /** The events of a history that belong to no single run. */
 record ClusterEvents(
     List<Outage> outages,
+    List<Slowdown> slowdowns,
     List<CoordinatorOutage> coordinatorOutages,
     List<DiskLoss> diskLosses,
     List<Drain> drains,

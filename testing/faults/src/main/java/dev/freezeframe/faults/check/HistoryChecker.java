@@ -37,12 +37,14 @@ public final class HistoryChecker {
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
+            new ArrayList<>(),
             new ArrayList<>());
     Map<String, List<Event.OfRun>> eventsByRun = new LinkedHashMap<>();
     Report report = new Report();
     for (Event event : history.events()) {
       switch (event) {
         case Outage outage -> cluster.outages().add(outage);
+        case Event.Slowdown slowdown -> cluster.slowdowns().add(slowdown);
         case CoordinatorOutage outage -> cluster.coordinatorOutages().add(outage);
         case DiskLoss loss -> cluster.diskLosses().add(loss);
         case Drain drain -> cluster.drains().add(drain);
@@ -98,6 +100,7 @@ public final class HistoryChecker {
             new DeliveryCheck(run, report),
             new DurabilityCheck(run, cluster, causes, report),
             new SupersessionCheck(run, report),
+            new LateAttemptCheck(run, cluster, report),
             new ProvenanceCheck(run, report),
             new DrainCheck(run, cluster, report),
             new DeletionCheck(run, cluster.runListings(), report),

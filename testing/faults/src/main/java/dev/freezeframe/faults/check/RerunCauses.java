@@ -18,10 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Bounds how often a task may run: once, plus once for each restart and each lost or disturbed
- * attempt of itself or of a task with a path to it.
+ * Bounds how often a task may run: once, plus once for each restart and each lost, moved or
+ * disturbed attempt of itself or of a task with a path to it, and once for each duplicate of its
+ * own. {@link LateAttemptCheck} requires a cause for each move and duplicate.
  */
 final class RerunCauses {
   private final RunRecords run;
@@ -103,7 +105,8 @@ final class RerunCauses {
   }
 
   long countUnexplainedReruns(String task) {
-    int rerunCount = run.countReruns(task);
+    long rerunCount =
+        listEarlierAttempts(task).filter(attempt -> !run.hasLostRace(attempt)).count();
     return rerunCount == 0
         ? 0
         : Math.max(
@@ -138,11 +141,16 @@ final class RerunCauses {
   }
 
   private List<Attempt> listUnsavedAttempts(String task) {
-    return IntStream.rangeClosed(1, run.countReruns(task))
-        .mapToObj(number -> new Attempt(task, number))
+    return listEarlierAttempts(task)
+        .filter(attempt -> !run.hasLostRace(attempt))
         .filter(
             attempt -> !savedMsByAttempt.containsKey(attempt) && !isSupersededByRestart(attempt))
         .toList();
+  }
+
+  private Stream<Attempt> listEarlierAttempts(String task) {
+    return IntStream.rangeClosed(1, run.countReruns(task))
+        .mapToObj(number -> new Attempt(task, number));
   }
 
   private long countPresumedReads(String task) {
@@ -162,6 +170,7 @@ final class RerunCauses {
   private boolean mayHaveBeenLost(Attempt attempt) {
     // An attempt that was lost before it started leaves no record of its machine.
     return run.findExecution(attempt).map(this::isAffectedByOutage).orElse(!outages.isEmpty())
+        || run.wasMoved(attempt)
         || exposedToFullDisk.contains(attempt);
   }
 

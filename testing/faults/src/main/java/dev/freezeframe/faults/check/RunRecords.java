@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.api.task.TaskInfo.LateAttempt;
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event;
@@ -45,6 +46,7 @@ final class RunRecords {
   private final Map<String, TaskSpec> tasksByName;
   private final Map<Attempt, List<Execution>> executionsByAttempt;
   private final Map<String, Attempt> finalAttempts;
+  private final Map<Attempt, LateAttempt.Outcome> lateOutcomes;
 
   RunRecords(List<Event.OfRun> events, List<Execution> executions, long clockToleranceMs) {
     this.events = events;
@@ -59,6 +61,9 @@ final class RunRecords {
             .flatMap(completion -> completion.artifacts().stream())
             .map(Artifact::attempt)
             .collect(toMap(Attempt::task, attempt -> attempt));
+    lateOutcomes =
+        listEvents(Event.LateAttempt.class).stream()
+            .collect(toMap(Event.LateAttempt::attempt, Event.LateAttempt::outcome));
   }
 
   String getId() {
@@ -150,7 +155,7 @@ final class RunRecords {
             == 1;
   }
 
-  private boolean hasLargeOutput(String producer) {
+  boolean hasLargeOutput(String producer) {
     return !getSubmission().ninja()
         && !TaskSpec.isSource(producer)
         && getTask(producer).outputBytes() >= MIN_EARLY_READ_BYTES;
@@ -191,10 +196,32 @@ final class RunRecords {
     return findFinalAttempt(task).map(attempt -> attempt.number() - 1).orElse(0);
   }
 
-  /** Returns when the first later attempt of the same task started. */
+  boolean wasMoved(Attempt attempt) {
+    return lateOutcomes.get(attempt) == LateAttempt.Outcome.MOVED;
+  }
+
+  /** Returns whether the attempt with the next number was a duplicate of {@code attempt}. */
+  boolean wasDuplicated(Attempt attempt) {
+    return lateOutcomes.containsKey(attempt) && !wasMoved(attempt);
+  }
+
+  boolean isDiscardedDuplicate(Attempt attempt) {
+    return lateOutcomes.get(new Attempt(attempt.task(), attempt.number() - 1))
+        == LateAttempt.Outcome.DUPLICATED;
+  }
+
+  /** Returns whether {@code attempt} is the one of an original and its duplicate that was ended. */
+  boolean hasLostRace(Attempt attempt) {
+    return isDiscardedDuplicate(attempt)
+        || lateOutcomes.get(attempt) == LateAttempt.Outcome.REPLACED;
+  }
+
+  /** Returns when the first later attempt of the same task started, discarded duplicates aside. */
   long findReplacementMs(Attempt attempt) {
     return IntStream.rangeClosed(attempt.number() + 1, countReruns(attempt.task()) + 1)
-        .mapToObj(number -> findExecution(new Attempt(attempt.task(), number)))
+        .mapToObj(number -> new Attempt(attempt.task(), number))
+        .filter(later -> !isDiscardedDuplicate(later))
+        .map(this::findExecution)
         .flatMap(Optional::stream)
         .mapToLong(execution -> execution.getLifetime().startMs())
         .min()

@@ -187,12 +187,20 @@ final class SupersessionCheck extends RunCheck {
           !previous.getAttempt().equals(next.getAttempt()),
           "%s was started twice",
           next.getAttempt());
-      expectThat(
-          previous.getLifetime().endMs()
-              < next.getLifetime().startMs() + 2 * run.getClockToleranceMs(),
-          "%s executed after %s had started",
-          previous.getAttempt(),
-          next.getAttempt());
+      executions.subList(0, index).forEach(earlier -> checkOrder(earlier, next));
     }
+  }
+
+  private void checkOrder(Execution earlier, Execution later) {
+    boolean isDuplicate =
+        run.wasDuplicated(earlier.getAttempt())
+            && later.getAttempt().number() == earlier.getAttempt().number() + 1;
+    expectThat(
+        isDuplicate
+            || earlier.getLifetime().endMs()
+                < later.getLifetime().startMs() + 2 * run.getClockToleranceMs(),
+        "%s executed after %s had started",
+        earlier.getAttempt(),
+        later.getAttempt());
   }
 }

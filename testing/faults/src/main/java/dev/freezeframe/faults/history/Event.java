@@ -6,6 +6,7 @@ import dev.freezeframe.api.inspection.ChannelInfo;
 import dev.freezeframe.api.inspection.ChannelList;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.task.TaskExplanation.Decision;
+import dev.freezeframe.api.task.TaskInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,6 +99,13 @@ public sealed interface Event {
       this(machine, time, false);
     }
   }
+
+  /** A time in which a machine's worker and tasks have had a small share of the time. */
+  record Slowdown(String machine, Interval time) implements Event {}
+
+  /** An attempt that the final task listing has named as moved or duplicated. */
+  record LateAttempt(String run, Attempt attempt, TaskInfo.LateAttempt.Outcome outcome)
+      implements OfRun {}
 
   /** A time in which no leader may have renewed leases or delivered commands. */
   record CoordinatorOutage(Interval time) implements Event {}

@@ -33,7 +33,12 @@ public final class EventLog implements AutoCloseable {
   private static ObjectMapper createMapper() {
     ObjectMapper mapper = Json.getMapper().copy();
     mapper.registerSubtypes(
-        Outage.class, CoordinatorOutage.class, DiskLoss.class, Drain.class, RunListing.class);
+        Outage.class,
+        Event.Slowdown.class,
+        CoordinatorOutage.class,
+        DiskLoss.class,
+        Drain.class,
+        RunListing.class);
     mapper.registerSubtypes(Event.OfRun.class.getPermittedSubclasses());
     mapper.registerSubtypes(Event.OfReuse.class.getPermittedSubclasses());
     mapper.registerSubtypes(Event.OfFrozenRestart.class.getPermittedSubclasses());

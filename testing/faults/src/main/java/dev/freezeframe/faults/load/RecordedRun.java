@@ -31,6 +31,7 @@ import dev.freezeframe.faults.history.Event.Completion;
 import dev.freezeframe.faults.history.Event.DeletionReply;
 import dev.freezeframe.faults.history.Event.DisturbanceReport;
 import dev.freezeframe.faults.history.Event.EpochCommand;
+import dev.freezeframe.faults.history.Event.LateAttempt;
 import dev.freezeframe.faults.history.Event.Outcome;
 import dev.freezeframe.faults.history.Event.StatusReply;
 import dev.freezeframe.faults.history.Interval;
@@ -287,7 +288,18 @@ public final class RecordedRun {
         .getLog()
         .appendEvent(
             new Completion(id, Interval.since(startMs), commandsByEpoch, runCount, artifacts));
+    listTasks(TaskQuery.ALL).forEach(this::recordLateAttempts);
     getArtifactReader().recordLogs(tasks);
+  }
+
+  private void recordLateAttempts(TaskInfo task) {
+    for (var late :
+        Objects.requireNonNullElse(task.lateAttempts(), List.<TaskInfo.LateAttempt>of())) {
+      driver
+          .getLog()
+          .appendEvent(
+              new LateAttempt(id, new Attempt(task.task(), late.attempt()), late.outcome()));
+    }
   }
 
   void requestDeletion() {

@@ -18,6 +18,8 @@ import java.util.Random;
 /** Applies the faults of a scenario to a local cluster, and records the outages that they cause. */
 public final class LocalFaults implements Faults {
   private static final Duration BURST_DURATION = Duration.ofSeconds(8);
+  private static final Duration THROTTLE_STOP_DURATION = Duration.ofMillis(500);
+  private static final Duration THROTTLE_RUN_DURATION = Duration.ofMillis(50);
 
   private final NamespaceCluster cluster;
   private final Driver driver;
@@ -71,6 +73,21 @@ public final class LocalFaults implements Faults {
       Files.createFile(cluster.getDirectory().getRecordDirectory(machine).resolve("burst"));
     }
     Thread.sleep(BURST_DURATION);
+  }
+
+  @Override
+  public void throttleMachine(String machine, Duration duration)
+      throws IOException, InterruptedException {
+    Path marker =
+        Files.createFile(cluster.getDirectory().getRecordDirectory(machine).resolve("slow"));
+    long endMs = ClockAnchor.readMonotonicMs() + duration.toMillis();
+    while (ClockAnchor.readMonotonicMs() < endMs) {
+      cluster.getMachine(machine).signalNode("STOP");
+      Thread.sleep(THROTTLE_STOP_DURATION);
+      cluster.getMachine(machine).signalNode("CONT");
+      Thread.sleep(THROTTLE_RUN_DURATION);
+    }
+    Files.delete(marker);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.freezeframe.faults.scenario;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** The faults that scenarios need. Each method returns once its fault has been applied. */
@@ -21,6 +22,9 @@ public interface Faults {
    * sent.
    */
   void requestBursts(List<String> machines) throws IOException, InterruptedException;
+
+  /** Gives the worker and the tasks of {@code machine} a small share of {@code duration}. */
+  void throttleMachine(String machine, Duration duration) throws IOException, InterruptedException;
 
   /** Kills the process of a replica and starts it again. */
   void crashReplica(String nodeId) throws IOException, InterruptedException;

@@ -6,6 +6,7 @@ import dev.freezeframe.faults.load.Driver;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.time.Duration;
 import java.util.List;
 
 /** Prints each fault for an operator or a script to apply, and reads a line as the confirmation. */
@@ -42,6 +43,13 @@ public final class PromptedFaults implements Faults {
         "create the file 'burst' in the record directory of "
             + String.join(", ", machines)
             + " and wait 5 s");
+  }
+
+  @Override
+  public void throttleMachine(String machine, Duration duration) throws IOException {
+    requestFault(
+        "for %d s, stop the workers of %s 80%% of the time, and keep a file 'slow' in its record directory"
+            .formatted(duration.toSeconds(), machine));
   }
 
   @Override

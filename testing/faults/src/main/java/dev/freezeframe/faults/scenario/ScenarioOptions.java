@@ -15,10 +15,11 @@ public final class ScenarioOptions {
     F1,
     F2,
     F3,
-    REUSE
+    REUSE,
+    SLOW
   }
 
-  @Parameters(paramLabel = "SCENARIO", description = "random, f1, f2, f3 or reuse.")
+  @Parameters(paramLabel = "SCENARIO", description = "random, f1, f2, f3, reuse or slow.")
   public Name name = Name.RANDOM;
 
   @Option(names = "--seed", description = "Seeds workloads, commands and local faults.")
@@ -29,7 +30,7 @@ public final class ScenarioOptions {
 
   @Option(
       names = "--clients",
-      description = "random: the number of workflow runs that are debugged at once.")
+      description = "random, slow: the number of workflow runs that are debugged at once.")
   int clientCount = 3;
 
   @Option(
@@ -71,7 +72,7 @@ public final class ScenarioOptions {
       description = "random, f2: the length of a further pause in one of three builds.")
   long longPauseMs = 0;
 
-  @Option(names = "--groups", description = "random: the groups of six or seven tasks in each run.")
+  @Option(names = "--groups", description = "random, slow: the groups of six or seven tasks in each run.")
   int groupCount = 2;
 
   @Option(
@@ -112,6 +113,7 @@ public final class ScenarioOptions {
           case F1 -> new PartialFreezeScenario(driver, faults, this);
           case F2 -> new RacingClientsScenario(driver, faults, this);
           case REUSE -> new ReuseScenario(driver, faults, this);
+          case SLOW -> new SlowMachineScenario(driver, faults, this);
           case F3 -> new InterruptedRestartScenario(driver, faults, this);
         };
     scenario.run();

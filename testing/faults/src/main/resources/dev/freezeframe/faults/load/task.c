@@ -320,6 +320,8 @@ int main(void) {
     send_to_all(1, MESSAGE_BYTES);
     send_burst_if_requested();
     receive_for_one_tick();
+    /* While the machine has the file `slow`, a tick makes no progress. */
+    if (faccessat(record_directory, "slow", F_OK, 0) == 0) count++;
   }
   for (int index = 0; index < receiver_count; index++) {
     call_worker(FRAME_CLOSE_CHANNEL, receivers[index].peer.task);

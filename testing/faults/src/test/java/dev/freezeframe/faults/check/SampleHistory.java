@@ -63,7 +63,7 @@ final class SampleHistory {
   /** The lines of each record file, by stamp, with times on the driver's clock. */
   final Map<String, String> records = new LinkedHashMap<>();
 
-  /** The tasks that execute on machine-2 instead of machine-1. */
+  /** The tasks, or single stamps, that execute on machine-2 instead of machine-1. */
   final Set<String> remoteTasks = new HashSet<>(Set.of("sink"));
 
   int outputBytes = 10;
@@ -212,7 +212,9 @@ final class SampleHistory {
       events.values().forEach(log::appendEvent);
     }
     for (Map.Entry<String, String> record : records.entrySet()) {
-      boolean isRemote = remoteTasks.contains(Stamp.parse(record.getKey()).attempt().task());
+      boolean isRemote =
+          remoteTasks.contains(record.getKey())
+              || remoteTasks.contains(Stamp.parse(record.getKey()).attempt().task());
       long clockShiftMs = isRemote ? 70_000 : 900_000;
       Path runDirectory =
           createRecordDirectory(directory, isRemote ? "machine-2" : "machine-1", clockShiftMs)

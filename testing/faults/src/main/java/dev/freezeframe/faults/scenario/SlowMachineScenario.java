@@ -1,0 +1,115 @@
+package dev.freezeframe.faults.scenario;
+
+import dev.freezeframe.api.cluster.NodeInfo;
+import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.Slowdown;
+import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.history.TaskSpec;
+import dev.freezeframe.faults.load.Driver;
+import dev.freezeframe.faults.load.NinjaClient;
+import dev.freezeframe.faults.load.RandomDebugger;
+import dev.freezeframe.faults.load.RecordedRun;
+import dev.freezeframe.faults.load.Workloads;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * One machine after another is slow, and the leader is killed, while clients debug builds of long
+ * tasks. Those of workflows are moved, and Ninja edges are duplicated.
+ */
+final class SlowMachineScenario extends Scenario {
+  private static final int SLOWDOWN_COUNT = 6;
+  private static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(20);
+  private static final int MAX_CYCLE_GAP_MS = 6000;
+  private static final int CYCLE_COUNT = 5;
+
+  private volatile boolean haveSlowdownsEnded;
+
+  SlowMachineScenario(Driver driver, Faults faults, ScenarioOptions options) {
+    super(driver, faults, options);
+  }
+
+  @Override
+  void run() throws InterruptedException {
+    List<Job> jobs = new ArrayList<>();
+    for (int client = 0; client < options.clientCount; client++) {
+      Random workflowRandom = createRandom();
+      jobs.add(repeatJob(() -> haveSlowdownsEnded, () -> debugWorkflow(workflowRandom)));
+      Random ninjaRandom = createRandom();
+      jobs.add(repeatJob(() -> haveSlowdownsEnded, () -> debugNinjaBuild(ninjaRandom)));
+    }
+    Random random = createRandom();
+    jobs.add(() -> applySlowdowns(random));
+    runConcurrently(jobs);
+  }
+
+  private void applySlowdowns(Random random) throws IOException, InterruptedException {
+    List<String> machines =
+        driver.listNodes().stream()
+            .filter(node -> node.role() == NodeInfo.Role.WORKER)
+            .map(NodeInfo::machine)
+            .distinct()
+            .toList();
+    try {
+      for (int count = 0; count < SLOWDOWN_COUNT; count++) {
+        String machine = machines.get(random.nextInt(machines.size()));
+        Driver.printProgress("throttling " + machine);
+        long startMs = ClockAnchor.readMonotonicMs();
+        faults.throttleMachine(machine, SLOWDOWN_DURATION);
+        driver.getLog().appendEvent(new Slowdown(machine, Interval.since(startMs)));
+        if (random.nextBoolean()) {
+          faults.crashReplica(driver.findLeader().id());
+        }
+      }
+    } finally {
+      haveSlowdownsEnded = true;
+    }
+  }
+
+  private void debugWorkflow(Random random) throws IOException, InterruptedException {
+    RecordedRun run = driver.submitRun(lengthenTasks(Workloads.createBuild(options.groupCount, random), random));
+    debugOccasionally(run, random);
+    run.completeRun();
+  }
+
+  private void debugNinjaBuild(Random random) throws IOException, InterruptedException {
+    try (NinjaClient client = new NinjaClient(driver)) {
+      RecordedRun run =
+          client.startBuild(
+              lengthenTasks(Workloads.createNinjaBuild(options.groupCount, random), random),
+              /* usesDyndep= */ false,
+              random);
+      debugOccasionally(run, random);
+      client.completeBuild(run);
+    }
+  }
+
+  /** Attempts become late only while their run is running. */
+  private static void debugOccasionally(RecordedRun run, Random random)
+      throws IOException, InterruptedException {
+    RandomDebugger debugger = new RandomDebugger(run, random);
+    for (int cycle = 0; cycle < CYCLE_COUNT; cycle++) {
+      debugger.runCycles(1);
+      Thread.sleep(random.nextInt(MAX_CYCLE_GAP_MS));
+    }
+    run.resumeUntilFinished();
+  }
+
+  private static List<TaskSpec> lengthenTasks(List<TaskSpec> tasks, Random random) {
+    return tasks.stream()
+        .map(
+            task ->
+                new TaskSpec(
+                    task.name(),
+                    task.producers(),
+                    task.receivers(),
+                    task.name().startsWith("compile") ? random.nextInt(100, 300) : task.tickCount(),
+                    task.batchSize(),
+                    task.cooperative(),
+                    task.outputBytes()))
+        .toList();
+  }
+}
