@@ -43,6 +43,22 @@ A build had at most two extra attempts, and none without a slow machine. Duplica
 On 100 machines the tail is 15 s without any slow machine, and no move shortens that. Its cause was not examined; in the smaller builds the last tasks were long chains of a link and a test.
 So these figures do not show that the real tail falls below 12 s. The gain is in the few builds whose slow machine draws a large output.
 
+## On real processes
+
+The first version had run only in the simulator. A review, `LateAttemptIT` and the fault scenario `slow` changed the policy, and none of the records' effects.
+
+| Found | Change |
+| --- | --- |
+| A first Ninja build guesses durations from file sizes, so every compile of over 2 s would have been duplicated. So would every edge on an overloaded cluster. | A guess is no estimate. The excess has to be 10 s, and an outlier among at least 20 successes of the run. |
+| A peer that stalled for 3 s made a save overdue, and a finished command was repeated. | Without evidence about the machine, a save is overdue only after 10 s. |
+| A duplicate needed no delay so far, only one sample of a slow machine. | It needs 3 s, like a move. |
+| A move superseded an early consumer that was being debugged, and that consumer's receivers, however long they had computed. So did a duplicate's success. | The price of a move includes them. A task has either a duplicate or early consumers. |
+| The late tests of the full-size run were on machines with 17, 34 and 45% withheld, and the limit of 60% of the median share left out two of them. | 80% from ten machines on. That is a guess from those three values. |
+| Each scheduling pass sorted all late attempts, and searched all workers for each. | At most 128, and one failed search for each set of requirements. |
+
+In `LateAttemptIT` the second attempt of a throttled task starts after about 10 s.
+A simulated build on 300 machines of which none is slow has a tail of 20.5 s in a total of 82 s (four seeds), so a tail of 12 s needs more than this policy.
+
 ## What failed
 
 - **Moved tests restarted their collector**, 14 times in one build. A machine that was known to be slow got the least urgent task, which was a test, lost it to a move, and got the next. It now takes no task with

@@ -21,7 +21,7 @@ import java.util.Random;
  * tasks. Those of workflows are moved, and Ninja edges are duplicated.
  */
 final class SlowMachineScenario extends Scenario {
-  private static final int SLOWDOWN_COUNT = 6;
+  private static final int SLOWDOWN_COUNT = 8;
   private static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(20);
   private static final int MAX_CYCLE_GAP_MS = 6000;
   private static final int CYCLE_COUNT = 5;
@@ -55,7 +55,7 @@ final class SlowMachineScenario extends Scenario {
             .toList();
     try {
       for (int count = 0; count < SLOWDOWN_COUNT; count++) {
-        String machine = machines.get(random.nextInt(machines.size()));
+        String machine = machines.get(count % machines.size());
         Driver.printProgress("throttling " + machine);
         long startMs = ClockAnchor.readMonotonicMs();
         faults.throttleMachine(machine, SLOWDOWN_DURATION);
