@@ -10,6 +10,7 @@ import dev.freezeframe.faults.history.Event.RunListing;
 import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.Interval;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The events of a history that belong to no single run. */
 record ClusterEvents(
@@ -20,6 +21,18 @@ record ClusterEvents(
     List<Drain> drains,
     List<RunListing> runListings) {
   private static final long MAX_REPAIR_MS = 60_000;
+
+  /** Returns when the worker of {@code machine} may have been stopped or throttled. */
+  List<Interval> listStalls(String machine) {
+    return Stream.concat(
+            outages.stream()
+                .filter(outage -> outage.machine().equals(machine) && !outage.isPartition())
+                .map(Outage::time),
+            slowdowns.stream()
+                .filter(slowdown -> slowdown.machine().equals(machine))
+                .map(Slowdown::time))
+        .toList();
+  }
 
   /**
    * Returns whether a machine that {@code holders} lacks lost its disk after the attempt's end, and

@@ -153,11 +153,7 @@ final class DisturbedAttempts {
       return false;
     }
     String machine = execution.get().machine();
-    List<Interval> stalls =
-        cluster.outages().stream()
-            .filter(outage -> outage.machine().equals(machine) && !outage.isPartition())
-            .map(Outage::time)
-            .toList();
+    List<Interval> stalls = cluster.listStalls(machine);
     long stallMs =
         clampToLifetime(
                 attempt,

@@ -3,13 +3,10 @@ package dev.freezeframe.faults.check;
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.LateAttempt;
-import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * An attempt is moved or duplicated only for a delay that the history shows, and duplicated only if
@@ -22,17 +19,11 @@ final class LateAttemptCheck extends RunCheck {
   /** A save is overdue after 10 s. The leader's first sample may precede it by up to 3 s. */
   private static final long MIN_OVERDUE_SAVE_MS = 7_000;
 
-  private final List<Slowdown> slowdowns;
+  private final ClusterEvents cluster;
 
   LateAttemptCheck(RunRecords run, ClusterEvents cluster, Report report) {
     super(Promise.P6_SUPERSEDED_OUTPUTS, run, report);
-    slowdowns =
-        Stream.concat(
-                cluster.slowdowns().stream(),
-                cluster.outages().stream()
-                    .filter(outage -> !outage.isPartition())
-                    .map(outage -> new Slowdown(outage.machine(), outage.time())))
-            .toList();
+    this.cluster = cluster;
   }
 
   @Override
@@ -72,7 +63,9 @@ final class LateAttemptCheck extends RunCheck {
     Optional<Execution> next = run.findExecution(new Attempt(attempt.task(), attempt.number() + 1));
     Optional<Execution> original = run.findExecution(attempt);
     // An attempt that was moved before it started leaves no record of its machine.
-    if (!original.map(execution -> wasDelayed(execution, next)).orElse(!slowdowns.isEmpty())) {
+    if (!original
+        .map(execution -> wasDelayed(execution, next))
+        .orElse(!cluster.slowdowns().isEmpty() || !cluster.outages().isEmpty())) {
       report.addViolation(
           Promise.PROGRESS, run.getId(), "%s was %s without a delay", attempt, outcome);
     }
@@ -94,11 +87,7 @@ final class LateAttemptCheck extends RunCheck {
         next.map(later -> later.getLifetime().startMs())
             .orElse(run.findReplacementMs(execution.getAttempt()));
     Interval assigned = new Interval(lifetime.startMs() - SLOWDOWN_REPORT_LAG_MS, decisionMs);
-    return slowdowns.stream()
-            .anyMatch(
-                slowdown ->
-                    slowdown.machine().equals(execution.machine())
-                        && slowdown.time().overlaps(assigned))
+    return cluster.listStalls(execution.machine()).stream().anyMatch(assigned::overlaps)
         || (run.hasLargeOutput(execution.getAttempt().task())
             && decisionMs - lifetime.endMs() >= MIN_OVERDUE_SAVE_MS);
   }

@@ -72,7 +72,9 @@ public final class ScenarioOptions {
       description = "random, f2: the length of a further pause in one of three builds.")
   long longPauseMs = 0;
 
-  @Option(names = "--groups", description = "random, slow: the groups of six or seven tasks in each run.")
+  @Option(
+      names = "--groups",
+      description = "random, slow: the groups of six or seven tasks in each run.")
   int groupCount = 2;
 
   @Option(

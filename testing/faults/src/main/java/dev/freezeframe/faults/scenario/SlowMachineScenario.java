@@ -70,7 +70,8 @@ final class SlowMachineScenario extends Scenario {
   }
 
   private void debugWorkflow(Random random) throws IOException, InterruptedException {
-    RecordedRun run = driver.submitRun(lengthenTasks(Workloads.createBuild(options.groupCount, random), random));
+    RecordedRun run =
+        driver.submitRun(lengthenTasks(Workloads.createBuild(options.groupCount, random), random));
     debugOccasionally(run, random);
     run.completeRun();
   }
