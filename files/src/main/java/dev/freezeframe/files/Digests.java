@@ -11,7 +11,6 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Computes, verifies and formats SHA-256 digests. */
@@ -27,9 +26,8 @@ public final class Digests {
 
   private static final long TIME_SLICE_NANOS = 2_000_000;
 
-  /** The launcher sets the property when it disables the optimizing compiler. */
   private static final Supplier<MessageDigest> HASH_FACTORY =
-      Optional.ofNullable(System.getProperty("freezeframe.libcrypto"))
+      Libcrypto.findConfiguredLibrary()
           .map(LibcryptoSha256::loadFactory)
           .orElse(Digests::createJdkHash);
 

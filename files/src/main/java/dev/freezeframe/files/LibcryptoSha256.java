@@ -4,12 +4,10 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -25,15 +23,8 @@ final class LibcryptoSha256 extends MessageDigest {
   /** {@code sizeof(SHA256_CTX)}, which is part of the ABI of libcrypto.so.3. */
   private static final int CONTEXT_BYTES = 112;
 
-  /** A critical call delays garbage collection, so each one is kept near 100 microseconds. */
-  private static final int MAX_CALL_BYTES = 128 << 10;
-
   /** Unlike the EVP functions, these accept a context on the Java heap, which needs no freeing. */
   private record Functions(MethodHandle init, MethodHandle update, MethodHandle finish) {}
-
-  private interface NativeCall {
-    int invoke() throws Throwable;
-  }
 
   private final Functions functions;
   private final MemorySegment context = MemorySegment.ofArray(new long[CONTEXT_BYTES / Long.BYTES]);
@@ -49,14 +40,13 @@ final class LibcryptoSha256 extends MessageDigest {
    *
    * @throws RuntimeException if the library cannot be loaded or lacks a function
    */
-  @SuppressWarnings("restricted")
   static Supplier<MessageDigest> loadFactory(String library) {
-    SymbolLookup symbols = SymbolLookup.libraryLookup(library, Arena.global());
+    var libcrypto = new Libcrypto(library);
     Functions functions =
         new Functions(
-            linkFunction(symbols, "SHA256_Init", ADDRESS),
-            linkFunction(symbols, "SHA256_Update", ADDRESS, ADDRESS, JAVA_LONG),
-            linkFunction(symbols, "SHA256_Final", ADDRESS, ADDRESS));
+            linkFunction(libcrypto, "SHA256_Init", ADDRESS),
+            linkFunction(libcrypto, "SHA256_Update", ADDRESS, ADDRESS, JAVA_LONG),
+            linkFunction(libcrypto, "SHA256_Final", ADDRESS, ADDRESS));
     return () -> new LibcryptoSha256(functions);
   }
 
@@ -67,7 +57,7 @@ final class LibcryptoSha256 extends MessageDigest {
 
   @Override
   protected void engineReset() {
-    callChecked(() -> (int) functions.init().invokeExact(context));
+    Libcrypto.callChecked(() -> (int) functions.init().invokeExact(context));
   }
 
   @Override
@@ -91,40 +81,22 @@ final class LibcryptoSha256 extends MessageDigest {
   }
 
   private void hashSegment(MemorySegment bytes) {
-    long length = bytes.byteSize();
-    for (long position = 0; position < length; position += MAX_CALL_BYTES) {
-      MemorySegment chunk = bytes.asSlice(position, Math.min(MAX_CALL_BYTES, length - position));
-      callChecked(() -> (int) functions.update().invokeExact(context, chunk, chunk.byteSize()));
-    }
+    Libcrypto.callWithSlices(
+        bytes, slice -> (int) functions.update().invokeExact(context, slice, slice.byteSize()));
   }
 
   @Override
   protected byte[] engineDigest() {
     byte[] digest = new byte[DIGEST_BYTES];
-    callChecked(() -> (int) functions.finish().invokeExact(MemorySegment.ofArray(digest), context));
+    Libcrypto.callChecked(
+        () -> (int) functions.finish().invokeExact(MemorySegment.ofArray(digest), context));
     engineReset();
     return digest;
   }
 
-  @SuppressWarnings("restricted")
   private static MethodHandle linkFunction(
-      SymbolLookup symbols, String name, MemoryLayout... parameters) {
-    return Linker.nativeLinker()
-        .downcallHandle(
-            symbols.findOrThrow(name),
-            FunctionDescriptor.of(JAVA_INT, parameters),
-            Linker.Option.critical(true));
-  }
-
-  private static void callChecked(NativeCall call) {
-    int result;
-    try {
-      result = call.invoke();
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call libcrypto", e);
-    }
-    if (result != 1) {
-      throw new IllegalStateException("a SHA-256 function of libcrypto returned " + result);
-    }
+      Libcrypto libcrypto, String name, MemoryLayout... parameters) {
+    return libcrypto.linkFunction(
+        name, FunctionDescriptor.of(JAVA_INT, parameters), Linker.Option.critical(true));
   }
 }

@@ -1,6 +1,8 @@
 package dev.freezeframe.artifact.store;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.BlobFingerprint;
+import dev.freezeframe.files.BlobHasher;
 import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.Chunks;
 import dev.freezeframe.files.CorruptBlobException;
@@ -18,7 +20,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,25 +32,29 @@ final class BlobFile implements StoredBlob {
   /** Whether another descriptor may have received the report of a failed write-back. */
   private volatile boolean mayHaveLostWrites;
 
+  /** See {@link BlobFingerprint#mac}. A file of an earlier start gets one at its first read. */
+  private volatile ByteString mac;
+
   /** See {@link #getBlockDigests}. */
   private volatile SoftReference<List<Digest>> blockDigests = new SoftReference<>(null);
 
-  private BlobFile(BlobStore store, Digest digest, boolean mayHaveLostWrites) {
+  private BlobFile(BlobStore store, BlobFingerprint fingerprint, boolean mayHaveLostWrites) {
     this.store = store;
-    this.digest = digest;
+    this.digest = fingerprint.digest();
+    this.mac = fingerprint.mac();
     this.directoryFailureCount = store.getSyncer().getDirectoryFailureCount();
     this.mayHaveLostWrites = mayHaveLostWrites;
   }
 
   /** Moves a file that no other process has synced to the path of the blob. */
-  static BlobFile installFile(BlobStore store, TemporaryFile file, Digest digest)
+  static BlobFile installFile(BlobStore store, TemporaryFile file, BlobFingerprint fingerprint)
       throws IOException {
-    return new BlobFile(store, digest, /* mayHaveLostWrites= */ false).moveFrom(file);
+    return new BlobFile(store, fingerprint, /* mayHaveLostWrites= */ false).moveFrom(file);
   }
 
   /** Returns a file that another store, or an earlier start of this one, has written. */
-  static BlobFile createForeign(BlobStore store, Digest digest) {
-    return new BlobFile(store, digest, /* mayHaveLostWrites= */ true);
+  static BlobFile createForeign(BlobStore store, BlobFingerprint fingerprint) {
+    return new BlobFile(store, fingerprint, /* mayHaveLostWrites= */ true);
   }
 
   BlobFile moveFrom(TemporaryFile file) throws IOException {
@@ -85,19 +90,26 @@ final class BlobFile implements StoredBlob {
     }
   }
 
-  /**
-   * Passes the content of {@code file} to {@code consumer}, and throws if it lacks {@code digest}.
-   */
-  static void verifyFile(Path file, Digest digest, ChunkHandler consumer) throws IOException {
-    MessageDigest hash = Digests.createHash();
+  ByteString getMac() {
+    return mac;
+  }
+
+  /** Passes the content to {@code consumer}, and then throws if it is corrupt. */
+  void readChunks(ChunkHandler consumer) throws IOException {
+    mac = verifyFile(store.getBlobFile(digest), new BlobFingerprint(digest, mac), consumer).mac();
+  }
+
+  /** Like {@link #readChunks}, for any file. Returns a fingerprint that has a MAC. */
+  static BlobFingerprint verifyFile(Path file, BlobFingerprint expected, ChunkHandler consumer)
+      throws IOException {
+    Digest digest = expected.digest();
+    BlobHasher hasher = BlobHasher.createVerifier(expected);
     try (FileChannel channel = openFile(file, digest)) {
       Chunks.processChunks(
           digest.getSizeBytes(),
-          createReader(channel, 0, digest).andThen(hash::update).andThen(consumer));
+          createReader(channel, 0, digest).andThen(hasher).andThen(consumer));
     }
-    if (!Digests.createDigest(hash.digest(), digest.getSizeBytes()).equals(digest)) {
-      throw new CorruptBlobException(digest);
-    }
+    return hasher.computeFingerprint();
   }
 
   /**
@@ -110,9 +122,7 @@ final class BlobFile implements StoredBlob {
       return known;
     }
     List<Digest> computed = new ArrayList<>();
-    verifyFile(
-        store.getBlobFile(digest),
-        digest,
+    readChunks(
         chunk -> {
           while (chunk.hasRemaining()) {
             int length = Math.min(chunk.remaining(), VerifiedBlobStream.BLOCK_BYTES);
@@ -125,12 +135,12 @@ final class BlobFile implements StoredBlob {
 
   @Override
   public void verifyContent() throws IOException {
-    verifyFile(store.getBlobFile(digest), digest, _ -> {});
+    readChunks(_ -> {});
   }
 
   @Override
   public void copyAndVerify(OutputStream output) throws IOException {
-    verifyFile(store.getBlobFile(digest), digest, Chunks.createWriter(output));
+    readChunks(Chunks.createWriter(output));
   }
 
   @Override

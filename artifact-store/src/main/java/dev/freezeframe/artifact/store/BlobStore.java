@@ -3,6 +3,7 @@ package dev.freezeframe.artifact.store;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.CorruptBlobException;
@@ -74,7 +75,10 @@ public final class BlobStore implements BlobSource {
     this.syncer = new BlobSyncer(this, layout.getBlobDirectory());
     layout
         .scanBlobs()
-        .forEach(digest -> index.addBlob(digest, BlobFile.createForeign(this, digest)));
+        .forEach(
+            digest ->
+                index.addBlob(
+                    digest, BlobFile.createForeign(this, BlobFingerprint.fromDigest(digest))));
   }
 
   /** Opens or creates a store that evicts cached blobs when it exceeds {@code quotaBytes}. */
@@ -146,17 +150,26 @@ public final class BlobStore implements BlobSource {
   }
 
   /**
+   * Returns the {@linkplain BlobFingerprint#mac MAC} of a blob, which is empty if it is unknown.
+   */
+  public ByteString getMac(Digest digest) {
+    return index.findBlob(digest).orElse(null) instanceof BlobFile file
+        ? file.getMac()
+        : ByteString.EMPTY;
+  }
+
+  /**
    * Adds another store's file of a blob as a hard link. Returns false if that file is corrupt, gone
    * or on another file system.
    */
-  public boolean tryImportBlob(Path source, Digest digest) {
+  public boolean tryImportBlob(Path source, BlobFingerprint expected) {
     try (TemporaryFile link = createTemporaryFile()) {
       if (!Files.isRegularFile(Files.createLink(link.path(), source), NOFOLLOW_LINKS)) {
         return false;
       }
-      BlobFile imported = BlobFile.createForeign(this, digest);
-      BlobFile.verifyFile(link.path(), digest, _ -> {});
-      installFile(link, digest, () -> imported.moveFrom(link));
+      BlobFile imported =
+          BlobFile.createForeign(this, BlobFile.verifyFile(link.path(), expected, _ -> {}));
+      installFile(link, expected.digest(), () -> imported.moveFrom(link));
       return true;
     } catch (IOException e) {
       LOGGER.atDebug().setCause(e).log("cannot link to the blob of another store");
@@ -165,8 +178,8 @@ public final class BlobStore implements BlobSource {
   }
 
   /** Moves {@code file}, whose content the caller has hashed, into the store. */
-  public void installFile(TemporaryFile file, Digest digest) throws IOException {
-    installFile(file, digest, () -> BlobFile.installFile(this, file, digest));
+  public void installFile(TemporaryFile file, BlobFingerprint fingerprint) throws IOException {
+    installFile(file, fingerprint.digest(), () -> BlobFile.installFile(this, file, fingerprint));
   }
 
   private void installFile(TemporaryFile file, Digest digest, BlobWriter mover) throws IOException {
@@ -209,11 +222,12 @@ public final class BlobStore implements BlobSource {
 
   /** Like {@link #copyBlob}, for a blob that is not small. */
   void readChunks(Digest digest, ChunkHandler consumer) throws IOException {
+    BlobFile file = (BlobFile) getBlob(digest);
     readCopy(
         digest,
-        getBlob(digest),
+        file,
         () -> {
-          BlobFile.verifyFile(getBlobFile(digest), digest, consumer);
+          file.readChunks(consumer);
           return true;
         });
   }
@@ -310,7 +324,7 @@ public final class BlobStore implements BlobSource {
     if (!isSmall(content.size())) {
       try (TemporaryFile file = createTemporaryFile()) {
         Files.write(file.path(), content.toByteArray());
-        installFile(file, digest);
+        installFile(file, BlobFingerprint.fromDigest(digest));
       }
       return;
     }

@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.store;
 
+import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
 import java.io.IOException;
@@ -88,13 +89,14 @@ final class BlobSyncer {
 
   private BlobFile copyBlob(Digest digest, BlobFile original) throws IOException {
     try (PendingFile copy = store.createPendingFile(digest.getSizeBytes())) {
+      copy.expectContent(new BlobFingerprint(digest, original.getMac()));
       store.readChunks(digest, copy);
-      copy.finishContent();
+      BlobFingerprint fingerprint = copy.finishContent();
       // An earlier pin may depend on the original.
       LocalFiles.syncFile(copy.getFile().path());
       return (BlobFile)
           store.replaceBlob(
-              digest, original, () -> BlobFile.installFile(store, copy.getFile(), digest));
+              digest, original, () -> BlobFile.installFile(store, copy.getFile(), fingerprint));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.freezeframe.artifact.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
@@ -16,6 +17,9 @@ import java.util.Optional;
 public sealed interface PendingBlob extends ChunkHandler, Closeable
     permits PendingBlob.InMemory, PendingFile {
   Optional<Path> findFile();
+
+  /** Lets a blob of which no byte has been hashed yet be verified by its MAC. */
+  default void expectContent(BlobFingerprint expected) {}
 
   /**
    * Moves the complete content into the store.

@@ -1,8 +1,9 @@
 package dev.freezeframe.artifact.store;
 
+import dev.freezeframe.files.BlobFingerprint;
+import dev.freezeframe.files.BlobHasher;
 import dev.freezeframe.files.Chunks;
 import dev.freezeframe.files.CorruptBlobException;
-import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.SparseFile;
 import dev.freezeframe.protocol.Digest;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.Optional;
 
 /**
@@ -24,12 +24,12 @@ public final class PendingFile implements PendingBlob {
   private final SpaceClaim claim;
   private final FileChannel channel;
   private final SparseFile content;
-  private final MessageDigest hash = Digests.createHash();
+  private Optional<BlobHasher> hasher = Optional.empty();
 
   /** No byte before this offset is written again, so the file keeps what was hashed. */
   private long hashedBytes;
 
-  private Optional<Digest> computedDigest = Optional.empty();
+  private Optional<BlobFingerprint> fingerprint = Optional.empty();
 
   // The channel owns the descriptor.
   PendingFile(BlobStore store, TemporaryFile file, long sizeBytes, SpaceClaim claim)
@@ -63,6 +63,13 @@ public final class PendingFile implements PendingBlob {
     return Optional.of(file.path());
   }
 
+  @Override
+  public synchronized void expectContent(BlobFingerprint expected) {
+    if (hasher.isEmpty()) {
+      hasher = Optional.of(BlobHasher.createVerifier(expected));
+    }
+  }
+
   /** Appends {@code chunk} to the complete prefix. */
   @Override
   public synchronized void handleChunk(ByteBuffer chunk) throws IOException {
@@ -88,26 +95,31 @@ public final class PendingFile implements PendingBlob {
     }
   }
 
-  /** Ends the writes, and returns the digest of the file. */
-  public synchronized Digest finishContent() throws IOException {
-    if (computedDigest.isEmpty()) {
+  /**
+   * Ends the writes, and returns the fingerprint of the file.
+   *
+   * @throws CorruptBlobException if that is not the {@linkplain #expectContent expected} one
+   */
+  public synchronized BlobFingerprint finishContent() throws IOException {
+    if (fingerprint.isEmpty()) {
       completePrefix(sizeBytes);
       content.close();
       // A large file has been preallocated.
       content.visitHoles(
           (offsetBytes, lengthBytes) ->
               store.getFileAdvisor().tryDeallocate(file.path(), offsetBytes, lengthBytes));
-      computedDigest = Optional.of(Digests.createDigest(hash.digest(), hashedBytes));
+      fingerprint = Optional.of(getHasher().computeFingerprint());
     }
-    return computedDigest.get();
+    return fingerprint.get();
   }
 
   @Override
   public void installBlob(Digest digest) throws IOException {
-    if (!finishContent().equals(digest)) {
+    BlobFingerprint actual = finishContent();
+    if (!actual.digest().equals(digest)) {
       throw new CorruptBlobException(digest);
     }
-    store.installFile(file, digest);
+    store.installFile(file, actual);
   }
 
   @Override
@@ -121,6 +133,13 @@ public final class PendingFile implements PendingBlob {
   private void hashChunk(ByteBuffer chunk) {
     hashedBytes += chunk.remaining();
     claim.recordWrite(chunk.remaining());
-    hash.update(chunk);
+    getHasher().handleChunk(chunk);
+  }
+
+  private BlobHasher getHasher() {
+    if (hasher.isEmpty()) {
+      hasher = Optional.of(BlobHasher.createForUnknownContent());
+    }
+    return hasher.get();
   }
 }

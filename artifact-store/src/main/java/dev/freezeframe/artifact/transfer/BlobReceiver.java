@@ -4,6 +4,7 @@ import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.PendingBlob;
 import dev.freezeframe.artifact.store.PendingFile;
+import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.protocol.BlobReply;
 import dev.freezeframe.protocol.BlobRequest;
@@ -172,9 +173,10 @@ final class BlobReceiver {
     try (PeerStream stream = client.requestBlobs(source, request.build()).enableCompression()) {
       for (Map.Entry<Digest, IncomingBlob> blob : claimed.entrySet()) {
         BlobReply reply = stream.readMessage(BlobReply.parser());
+        var expected = new BlobFingerprint(blob.getKey(), reply.getMac());
         switch (reply.getAnswerCase()) {
-          case CONTENT_FOLLOWS -> storeContent(source, stream, blob.getKey(), blob.getValue());
-          case PATH -> store.tryImportBlob(Path.of(reply.getPath()), blob.getKey());
+          case CONTENT_FOLLOWS -> storeContent(source, stream, expected, blob.getValue());
+          case PATH -> store.tryImportBlob(Path.of(reply.getPath()), expected);
           case ANSWER_NOT_SET -> missing.add(blob.getKey());
           case REDIRECT -> {
             return Optional.of(reply.getRedirect());
@@ -189,10 +191,11 @@ final class BlobReceiver {
   }
 
   private void storeContent(
-      WorkerAddress source, PeerStream stream, Digest digest, IncomingBlob incoming)
+      WorkerAddress source, PeerStream stream, BlobFingerprint expected, IncomingBlob incoming)
       throws IOException {
+    Digest digest = expected.digest();
     try (PendingBlob pending = store.createPendingBlob(digest.getSizeBytes())) {
-
+      pending.expectContent(expected);
       pending.findFile().ifPresent(incoming::startWriting);
       stream.receiveChunks(
           digest.getSizeBytes(), pending.andThen(chunk -> incoming.addBytes(chunk.remaining())));

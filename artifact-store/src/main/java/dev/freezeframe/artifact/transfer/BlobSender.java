@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.Reservation;
@@ -121,6 +122,7 @@ final class BlobSender {
         if (request.getAcceptsPath() && awaitStored(digest)) {
           BlobReply.newBuilder()
               .setPath(store.getBlobFile(digest).toAbsolutePath().toString())
+              .setMac(store.getMac(digest))
               .build()
               .writeDelimitedTo(output);
         } else if (request.hasRequester()) {
@@ -187,7 +189,7 @@ final class BlobSender {
       return false;
     }
     try (FileChannel file = partialFile.get()) {
-      announceContent(output);
+      announceContent(ByteString.EMPTY, output);
       incoming.orElseThrow().copyAsReceived(file, digest.getSizeBytes(), output);
       return true;
     }
@@ -197,12 +199,12 @@ final class BlobSender {
     try {
       if (BlobStore.isSmall(digest.getSizeBytes())) {
         try (InputStream content = store.openBlob(digest)) {
-          announceContent(output);
+          announceContent(ByteString.EMPTY, output);
           output.copyFrom(content, digest.getSizeBytes());
         }
       } else {
         try (FileChannel file = store.openBlobFile(digest)) {
-          announceContent(output);
+          announceContent(store.getMac(digest), output);
           try {
             output.copyFrom(file, 0, digest.getSizeBytes());
           } catch (IOException e) {
@@ -216,8 +218,8 @@ final class BlobSender {
     }
   }
 
-  private static void announceContent(OutputStream output) throws IOException {
-    BlobReply.newBuilder().setContentFollows(true).build().writeDelimitedTo(output);
+  private static void announceContent(ByteString mac, OutputStream output) throws IOException {
+    BlobReply.newBuilder().setContentFollows(true).setMac(mac).build().writeDelimitedTo(output);
   }
 
   /**

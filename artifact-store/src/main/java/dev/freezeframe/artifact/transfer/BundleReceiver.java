@@ -7,6 +7,7 @@ import dev.freezeframe.artifact.store.PendingBlob;
 import dev.freezeframe.artifact.store.PendingFile;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.protocol.BlobOffer;
@@ -101,6 +102,7 @@ final class BundleReceiver {
   private void receiveOffer(BlobOffer offer, Reservation reservation) throws IOException {
     Digest digest = offer.getDigest();
     try (PendingFile pending = store.createPendingFile(digest.getSizeBytes())) {
+      pending.expectContent(new BlobFingerprint(digest, offer.getMac()));
       if (offer.getContentFollows()) {
         receiveContent(pending, digest.getSizeBytes());
       } else {

@@ -56,14 +56,15 @@ public final class BundleUpload implements AutoCloseable {
     return stream.readMessage(DigestList.parser()).getDigestsList();
   }
 
-  /** Only the worker hashes a large blob. It fetches a very large one on several routes. */
+  /** Only the worker verifies a large blob. It fetches a very large one on several routes. */
   private void sendBlob(Digest digest, BlobStore store) throws IOException {
     long sizeBytes = digest.getSizeBytes();
     if (offerTemplate.isEmpty() || BlobStore.isSmall(sizeBytes)) {
       BlobFrames.writeBlob(digest, store, getOutput());
       return;
     }
-    BlobOffer.Builder offer = offerTemplate.get().toBuilder().setDigest(digest);
+    BlobOffer.Builder offer =
+        offerTemplate.get().toBuilder().setDigest(digest).setMac(store.getMac(digest));
     try (FileChannel file = store.openBlobFile(digest)) {
       if (sizeBytes >= BundleWriter.MIN_OFFERED_BYTES) {
         sendFrame(PutFrame.newBuilder().setOffer(offer));

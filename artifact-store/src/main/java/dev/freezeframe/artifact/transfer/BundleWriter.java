@@ -10,6 +10,8 @@ import dev.freezeframe.artifact.store.PendingFile;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.artifact.store.TemporaryFile;
+import dev.freezeframe.files.BlobFingerprint;
+import dev.freezeframe.files.BlobHasher;
 import dev.freezeframe.files.BlobSink;
 import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.Chunks;
@@ -23,7 +25,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -77,7 +78,7 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
       Chunks.processChunks(
           sizeBytes,
           Chunks.createReader(input, 0).andThen(copy).andThen(createWriteback(copy.getFile())));
-      Digest digest = copy.finishContent();
+      Digest digest = copy.finishContent().digest();
       reservation.addBlob(digest);
       copy.installBlob(digest);
       blobs.add(digest);
@@ -98,17 +99,18 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
       } catch (FileSystemException _) {
         return Optional.empty();
       }
-      MessageDigest hash = Digests.createHash();
+      BlobHasher hasher = BlobHasher.createForUnknownContent();
       try (FileChannel input = FileChannel.open(link.path(), NOFOLLOW_LINKS)) {
         Chunks.processChunks(
             sizeBytes,
-            Chunks.createReader(input, 0).andThen(hash::update).andThen(createWriteback(link)));
+            Chunks.createReader(input, 0).andThen(hasher).andThen(createWriteback(link)));
       }
       // A later failure is reported to the fsync of the pin, by which time the digest is known.
       store.getFileAdvisor().checkWriteback(link.path());
-      Digest digest = Digests.createDigest(hash.digest(), sizeBytes);
+      BlobFingerprint fingerprint = hasher.computeFingerprint();
+      Digest digest = fingerprint.digest();
       reservation.addBlob(digest);
-      store.installFile(link, digest);
+      store.installFile(link, fingerprint);
       blobs.add(digest);
       return Optional.of(digest);
     }

@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
+import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.protocol.ByteRange;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -43,7 +44,9 @@ final class RangeReceiver {
         requestRanges(stream.getOutput());
         ByteRange range = requested.getFirst();
         if (range.getLengthBytes() == 0) {
-          availableBytes = stream.readMessage(ByteRange.parser()).getLengthBytes();
+          ByteRange reply = stream.readMessage(ByteRange.parser());
+          file.expectContent(new BlobFingerprint(route.request().getDigest(), reply.getMac()));
+          availableBytes = reply.getLengthBytes();
         } else {
           file.receiveStripe(stream, range);
           schedule.markWritten(range);

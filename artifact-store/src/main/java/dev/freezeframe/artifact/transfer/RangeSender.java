@@ -45,6 +45,7 @@ final class RangeSender implements Closeable {
       if (range.getLengthBytes() == 0) {
         ByteRange.newBuilder()
             .setLengthBytes(availableBytes)
+            .setMac(store.getMac(digest))
             .build()
             .writeDelimitedTo(stream.getOutputStream());
       } else {

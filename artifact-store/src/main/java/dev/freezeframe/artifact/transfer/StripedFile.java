@@ -1,6 +1,7 @@
 package dev.freezeframe.artifact.transfer;
 
 import dev.freezeframe.artifact.store.PendingFile;
+import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.protocol.ByteRange;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +18,11 @@ final class StripedFile {
 
   long getSizeBytes() {
     return file.getSizeBytes();
+  }
+
+  /** The first call decides how the file is verified. */
+  void expectContent(BlobFingerprint expected) {
+    file.expectContent(expected);
   }
 
   void receiveStripe(PeerStream stream, ByteRange stripe) throws IOException {

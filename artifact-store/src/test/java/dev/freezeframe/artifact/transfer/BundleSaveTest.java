@@ -36,6 +36,21 @@ class BundleSaveTest extends TransferFixture {
     assertThat(peer.pins.listBlobs("bundle")).isEqualTo(holder.pins.listBlobs("bundle")).hasSize(1);
   }
 
+  /** A worker that had hashed the blob itself would have chosen another key. */
+  @ParameterizedTest
+  @ValueSource(ints = {LARGE_BYTES, (int) BundleWriter.MIN_OFFERED_BYTES})
+  void theReplicaAndAConsumerVerifyTheProducersMac(int sizeBytes) throws Exception {
+    Bundle bundle = holder.saveTree(writeFile("file", sizeBytes), Optional.of(peer));
+    Digest digest = bundle.getEntries(0).getFile();
+
+    assertThat(consumer.fetchBundle(bundle, holder, peer)).isTrue();
+
+    assertThat(holder.store.getMac(digest))
+        .isNotEmpty()
+        .isEqualTo(peer.store.getMac(digest))
+        .isEqualTo(consumer.store.getMac(digest));
+  }
+
   @Test
   void givesUpOnAPeerThatAnswersPingsButNeverPinsAndThenPrefersAnother() throws Exception {
     Path file = writeFile("file", 100);

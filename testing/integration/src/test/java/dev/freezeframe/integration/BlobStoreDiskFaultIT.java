@@ -8,6 +8,7 @@ import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.FileAdvisor;
 import dev.freezeframe.artifact.store.PinnedBundles;
 import dev.freezeframe.artifact.store.Reservation;
+import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.CommandRunner;
@@ -128,7 +129,7 @@ class BlobStoreDiskFaultIT {
     Digest digest = Digests.computeDigest(content);
     try (Reservation reservation = store.createReservation()) {
       reservation.addBlob(digest);
-      assertThat(store.tryImportBlob(original, digest)).isTrue();
+      assertThat(store.tryImportBlob(original, BlobFingerprint.fromDigest(digest))).isTrue();
 
       pins.pinBundle(Bundle.newBuilder().setId("linked").addBlobs(digest).build());
     }

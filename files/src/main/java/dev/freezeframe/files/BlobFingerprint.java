@@ -1,0 +1,27 @@
+package dev.freezeframe.files;
+
+import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.Digest;
+
+/**
+ * What identifies the content of a large blob.
+ *
+ * @param mac a random key and the content's {@link StreamingMac} tag under that key, or empty. A
+ *     {@link BlobHasher} has computed it from the same buffers as {@code digest}. Workers keep it
+ *     only in memory and send it only to each other, so no change of the content can depend on it.
+ */
+public record BlobFingerprint(Digest digest, ByteString mac) {
+  public static BlobFingerprint fromDigest(Digest digest) {
+    return new BlobFingerprint(digest, ByteString.EMPTY);
+  }
+
+  boolean hasMac() {
+    return mac.size() == StreamingMac.KEY_BYTES + StreamingMac.TAG_BYTES;
+  }
+
+  /** Omits the key. */
+  @Override
+  public String toString() {
+    return Digests.toHex(digest);
+  }
+}
