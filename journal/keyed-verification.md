@@ -18,18 +18,24 @@ Rates are from `openssl speed` with OpenSSL 3.0 on one core of an AMD EPYC.
 | CRCs; XXH3 | Not measured again | Rejected. Neither bounds the probability that a chosen change goes unnoticed. |
 | No verification of a link between two stores, since each later read verifies | 0 | Rejected. The requester would link to the same corrupt file again after each failed read. |
 | GMAC | 0.14 | Rejected. It is slower, and the JDK buffers all associated data of GCM in memory. |
-| Poly1305 with a random key for each blob | 0.085, from the rates of ChaCha20 with and without it | Chosen. Both OpenSSL and the JDK stream it as the associated data of ChaCha20-Poly1305. |
+| Poly1305 with a random key for each blob | 0.085, from the rates of ChaCha20 with and without it | Chosen, as the associated data of OpenSSL's ChaCha20-Poly1305. |
+| The JDK's Poly1305 where OpenSSL lacks it | 3.4 under C1, 0.62 under C2 | Built and removed. Such a worker uses SHA-256 only. |
 
 Poly1305 is an almost universal hash: a change that does not depend on the key keeps the tag with a probability of at most 8 * ceil(length / 16) / 2^106. A key
-is never stored or logged, and travels only between workers, over TLS. No task, disk or client can learn it.
+is never stored or logged, and travels only between nodes, over TLS. A coordinator gets it with a download and ignores it. No task, disk or client can learn it.
 
 ## What it trusts
 
-A replica now vouches that it has the bytes which the producer hashed, and no longer that the producer's SHA-256 of them was right. A worker that lies, or whose CPU
-miscomputes one digest, is noticed only by a download or after a restart of a holder. A worker could always report any output for its own tasks. The leader refuses offers
-from clients, so an upload is still hashed by every worker.
+A replica now vouches that it has the bytes which the producer hashed, and no longer that the producer's SHA-256 of them was right. A compromised worker can therefore put any content under any digest on a peer,
+until the scrubber or a download hashes it. Such a worker could already forge the outputs of any task that it ran. The leader refuses offers from clients, so an upload is still hashed by every worker.
 
-A MAC that is damaged in memory costs that worker's copy. The other holder has verified its own MAC against the content.
+A model tester found three faults in the first version, which used the MAC for everything once it was known:
+
+| Fault | Fix |
+| --- | --- |
+| The MAC was computed before the SHA-256, so a bit flip in the buffer between them gave a wrong digest that both holders accepted. | The SHA-256 comes first. |
+| A wrong digest never healed, because a holder answered a download's report by checking the MAC. | Reports, queries, repair and the scrubber use SHA-256. |
+| A MAC that was damaged in memory deleted an intact copy. | After a mismatch SHA-256 decides. An intact copy gets a new MAC, and only that read fails. |
 
 ## Gain
 
@@ -38,4 +44,7 @@ a shared VM, over loopback, without start-up caches. The builds alternated.
 
 | Workers' CPU s per GB of output | Total | In user space |
 | --- | --- | --- |
-FIGURES
+| SHA-256 | 11.3, 7.2, 6.9 | 5.6, 4.9, 4.8 |
+| With the MAC | 5.5, 6.7, 5.6 | 3.4, 3.6, 3.5 |
+
+The other cores had a load average of 100 to 150. The totals vary with the cost of pages that the VM touches for the first time, so the gain is the 1.4 s in user space.

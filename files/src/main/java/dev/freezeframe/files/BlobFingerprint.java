@@ -6,7 +6,7 @@ import dev.freezeframe.protocol.Digest;
 /**
  * What identifies the content of a large blob.
  *
- * @param mac a random key and the content's {@link StreamingMac} tag under that key, or empty. A
+ * @param mac a random key and the content's {@link LibcryptoMac} tag under that key, or empty. A
  *     {@link BlobHasher} has computed it from the same buffers as {@code digest}. Workers keep it
  *     only in memory and send it only to each other, so no change of the content can depend on it.
  */
@@ -15,8 +15,8 @@ public record BlobFingerprint(Digest digest, ByteString mac) {
     return new BlobFingerprint(digest, ByteString.EMPTY);
   }
 
-  boolean hasMac() {
-    return mac.size() == StreamingMac.KEY_BYTES + StreamingMac.TAG_BYTES;
+  public boolean hasMac() {
+    return mac.size() == LibcryptoMac.KEY_BYTES + LibcryptoMac.TAG_BYTES;
   }
 
   /** Omits the key. */

@@ -16,25 +16,26 @@ import java.util.function.Function;
 public final class BlobHasher implements ChunkHandler {
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private static final Function<byte[], StreamingMac> MAC_FACTORY =
-      Libcrypto.findConfiguredLibrary().flatMap(LibcryptoMac::loadFactory).orElse(JdkMac::new);
+  /** Without OpenSSL no MAC is used, since the JDK's is no faster than SHA-256. */
+  private static final Optional<Function<byte[], LibcryptoMac>> MAC_FACTORY =
+      LibcryptoMac.loadFactory(Libcrypto.findConfiguredLibrary().orElse("libcrypto.so.3"));
 
   private final Optional<BlobFingerprint> expected;
   private final Optional<MessageDigest> hash;
-  private final byte[] key = new byte[StreamingMac.KEY_BYTES];
-  private final StreamingMac mac;
+  private final byte[] key = new byte[LibcryptoMac.KEY_BYTES];
+  private final Optional<LibcryptoMac> mac;
   private long sizeBytes;
 
   private BlobHasher(Optional<BlobFingerprint> expected) {
     this.expected = expected;
-    if (expected.isPresent() && expected.get().hasMac()) {
+    if (MAC_FACTORY.isPresent() && expected.isPresent() && expected.get().hasMac()) {
       expected.get().mac().substring(0, key.length).copyTo(key, 0);
       hash = Optional.empty();
     } else {
       RANDOM.nextBytes(key);
       hash = Optional.of(Digests.createHash());
     }
-    mac = MAC_FACTORY.apply(key);
+    mac = MAC_FACTORY.map(factory -> factory.apply(key));
   }
 
   public static BlobHasher createForUnknownContent() {
@@ -48,17 +49,23 @@ public final class BlobHasher implements ChunkHandler {
   @Override
   public void handleChunk(ByteBuffer chunk) {
     sizeBytes += chunk.remaining();
-    mac.addChunk(chunk);
+    // In this order, a bit flip in the buffer that changes the digest also changes the MAC, which
+    // then refuses the file.
     hash.ifPresent(present -> present.update(chunk.slice()));
+    mac.ifPresent(present -> present.addChunk(chunk));
   }
 
   /**
-   * Returns a fingerprint that has a MAC. Must be the last call.
+   * Must be the last call.
    *
    * @throws CorruptBlobException if this is a verifier and the content is not the expected one
    */
   public BlobFingerprint computeFingerprint() throws CorruptBlobException {
-    ByteString actualMac = ByteString.copyFrom(key).concat(ByteString.copyFrom(mac.computeTag()));
+    ByteString actualMac =
+        mac.map(
+                present ->
+                    ByteString.copyFrom(key).concat(ByteString.copyFrom(present.computeTag())))
+            .orElse(ByteString.EMPTY);
     if (hash.isEmpty()) {
       BlobFingerprint known = expected.orElseThrow();
       if (sizeBytes != known.digest().getSizeBytes() || !actualMac.equals(known.mac())) {

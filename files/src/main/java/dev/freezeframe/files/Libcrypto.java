@@ -26,7 +26,7 @@ final class Libcrypto {
   /**
    * Loads {@code library}, a path or a library name.
    *
-   * @throws RuntimeException if it cannot be loaded
+   * @throws IllegalArgumentException if it cannot be loaded
    */
   @SuppressWarnings("restricted")
   Libcrypto(String library) {

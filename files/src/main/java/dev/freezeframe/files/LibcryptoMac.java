@@ -14,8 +14,16 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** OpenSSL's implementation. The garbage collector frees its context. */
-final class LibcryptoMac implements StreamingMac {
+/**
+ * The tag of OpenSSL's ChaCha20-Poly1305 (RFC 8439) for associated data alone, with a nonce of
+ * zeros. A key must be random and is used for one content. The garbage collector frees the native
+ * context. Not thread-safe.
+ */
+final class LibcryptoMac {
+  static final int KEY_BYTES = 32;
+  static final int NONCE_BYTES = 12;
+  static final int TAG_BYTES = 16;
+
   private static final int EVP_CTRL_AEAD_GET_TAG = 0x10;
 
   private record Functions(
@@ -48,9 +56,14 @@ final class LibcryptoMac implements StreamingMac {
     }
   }
 
-  /** Returns nothing if {@code library} lacks the cipher, as it does in FIPS mode. */
-  static Optional<Function<byte[], StreamingMac>> loadFactory(String library) {
-    var libcrypto = new Libcrypto(library);
+  /** Returns nothing if {@code library} is absent, or lacks the cipher as it does in FIPS mode. */
+  static Optional<Function<byte[], LibcryptoMac>> loadFactory(String library) {
+    Libcrypto libcrypto;
+    try {
+      libcrypto = new Libcrypto(library);
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
     MemorySegment cipher;
     try (Arena arena = Arena.ofConfined()) {
       cipher =
@@ -89,8 +102,8 @@ final class LibcryptoMac implements StreamingMac {
     return Optional.of(key -> new LibcryptoMac(functions, key));
   }
 
-  @Override
-  public void addChunk(ByteBuffer chunk) {
+  /** Adds the remaining bytes of {@code chunk}, and does not change its position. */
+  void addChunk(ByteBuffer chunk) {
     // Without an output buffer, the input is associated data.
     Libcrypto.callWithSlices(
         MemorySegment.ofBuffer(chunk),
@@ -101,8 +114,8 @@ final class LibcryptoMac implements StreamingMac {
                     .invokeExact(context, NULL, outputLength, slice, (int) slice.byteSize()));
   }
 
-  @Override
-  public byte[] computeTag() {
+  /** Must be the last call. */
+  byte[] computeTag() {
     byte[] tag = new byte[TAG_BYTES];
     MemorySegment output = MemorySegment.ofArray(tag);
     Libcrypto.callChecked(

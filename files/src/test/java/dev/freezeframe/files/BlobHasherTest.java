@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.Digest;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Random;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,17 +21,19 @@ final class BlobHasherTest {
 
   private final Random random = new Random(1);
 
-  /** A worker with OpenSSL verifies the MAC of one without it. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 16, 17, 131_072, 131_073, 1_000_003})
-  void bothImplementationsAgreeHoweverTheInputIsSplit(int sizeBytes) {
-    byte[] key = createContent(StreamingMac.KEY_BYTES);
+  void theMacAgreesWithTheJdkHoweverTheInputIsSplit(int sizeBytes) throws GeneralSecurityException {
+    byte[] key = createContent(LibcryptoMac.KEY_BYTES);
     byte[] content = createContent(sizeBytes);
     ByteBuffer direct = ByteBuffer.allocateDirect(sizeBytes).put(content).flip();
-    var reference = new JdkMac(key);
-    reference.addChunk(direct);
-    StreamingMac libcrypto = LibcryptoMac.loadFactory("libcrypto.so.3").orElseThrow().apply(key);
-    var jdk = new JdkMac(key);
+    Cipher reference = Cipher.getInstance("ChaCha20-Poly1305");
+    reference.init(
+        Cipher.ENCRYPT_MODE,
+        new SecretKeySpec(key, "ChaCha20"),
+        new IvParameterSpec(new byte[LibcryptoMac.NONCE_BYTES]));
+    reference.updateAAD(content);
+    LibcryptoMac libcrypto = LibcryptoMac.loadFactory("libcrypto.so.3").orElseThrow().apply(key);
 
     for (int offset = 0; offset < sizeBytes; ) {
       int length = 1 + random.nextInt(sizeBytes - offset);
@@ -36,13 +42,15 @@ final class BlobHasherTest {
               ? direct.slice(offset, length)
               : ByteBuffer.wrap(content, offset, length).asReadOnlyBuffer();
       libcrypto.addChunk(chunk);
-      jdk.addChunk(chunk);
       offset += length;
     }
 
-    assertThat(reference.computeTag())
-        .isEqualTo(libcrypto.computeTag())
-        .isEqualTo(jdk.computeTag());
+    assertThat(libcrypto.computeTag()).isEqualTo(reference.doFinal());
+  }
+
+  @Test
+  void anAbsentLibraryYieldsNoMac() {
+    assertThat(LibcryptoMac.loadFactory("libabsent.so")).isEmpty();
   }
 
   @Test

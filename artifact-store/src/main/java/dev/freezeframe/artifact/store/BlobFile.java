@@ -94,12 +94,30 @@ final class BlobFile implements StoredBlob {
     return mac;
   }
 
-  /** Passes the content to {@code consumer}, and then throws if it is corrupt. */
+  /**
+   * Passes the content to {@code consumer}, and then throws unless that was right. Only SHA-256
+   * declares the file corrupt, since the MAC or a buffer may be what is damaged.
+   */
   void readChunks(ChunkHandler consumer) throws IOException {
-    mac = verifyFile(store.getBlobFile(digest), new BlobFingerprint(digest, mac), consumer).mac();
+    var known = new BlobFingerprint(digest, mac);
+    if (!known.hasMac()) {
+      hashChunks(consumer);
+      return;
+    }
+    try {
+      verifyFile(store.getBlobFile(digest), known, consumer);
+    } catch (CorruptBlobException _) {
+      verifyContent();
+      throw new MissingBlobException(digest);
+    }
   }
 
-  /** Like {@link #readChunks}, for any file. Returns a fingerprint that has a MAC. */
+  /** Verifies by SHA-256, and replaces the MAC. */
+  private void hashChunks(ChunkHandler consumer) throws IOException {
+    mac = verifyFile(store.getBlobFile(digest), BlobFingerprint.fromDigest(digest), consumer).mac();
+  }
+
+  /** Passes the content of {@code file} to {@code consumer}, and returns its fingerprint. */
   static BlobFingerprint verifyFile(Path file, BlobFingerprint expected, ChunkHandler consumer)
       throws IOException {
     Digest digest = expected.digest();
@@ -122,7 +140,7 @@ final class BlobFile implements StoredBlob {
       return known;
     }
     List<Digest> computed = new ArrayList<>();
-    readChunks(
+    hashChunks(
         chunk -> {
           while (chunk.hasRemaining()) {
             int length = Math.min(chunk.remaining(), VerifiedBlobStream.BLOCK_BYTES);
@@ -135,7 +153,7 @@ final class BlobFile implements StoredBlob {
 
   @Override
   public void verifyContent() throws IOException {
-    readChunks(_ -> {});
+    hashChunks(_ -> {});
   }
 
   @Override

@@ -252,7 +252,7 @@ public final class BlobStore implements BlobSource {
     return readCopy(digest, getBlob(digest), () -> BlobFile.openFile(getBlobFile(digest), digest));
   }
 
-  /** Reads the blob and returns whether it is stored and intact. */
+  /** Returns whether the blob is stored and has its SHA-256. */
   public boolean verifyBlob(Digest digest) throws IOException {
     Optional<StoredBlob> blob = index.findBlob(digest);
     if (blob.isEmpty()) {

@@ -217,6 +217,7 @@ class DamagedCopiesTest {
     }
     Files.write(store.getBlobFile(digest), content);
 
+    assertThatThrownBy(() -> store.readContent(digest)).isInstanceOf(MissingBlobException.class);
     assertThat(store.verifyBlob(digest)).isFalse();
   }
 

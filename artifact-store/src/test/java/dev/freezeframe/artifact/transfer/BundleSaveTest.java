@@ -3,6 +3,7 @@ package dev.freezeframe.artifact.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.artifact.store.Reservation;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -43,7 +45,10 @@ class BundleSaveTest extends TransferFixture {
     Bundle bundle = holder.saveTree(writeFile("file", sizeBytes), Optional.of(peer));
     Digest digest = bundle.getEntries(0).getFile();
 
-    assertThat(consumer.fetchBundle(bundle, holder, peer)).isTrue();
+    try (Reservation reservation = consumer.store.createReservation()) {
+      consumer.fetcher.fetchBlobs(
+          Map.of(digest, List.of(holder.address, peer.address)), reservation);
+    }
 
     assertThat(holder.store.getMac(digest))
         .isNotEmpty()

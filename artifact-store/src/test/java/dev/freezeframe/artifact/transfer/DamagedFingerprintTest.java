@@ -2,8 +2,10 @@ package dev.freezeframe.artifact.transfer;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.MissingBlobException;
 import dev.freezeframe.artifact.store.TemporaryFile;
 import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.files.BlobHasher;
@@ -31,6 +33,19 @@ class DamagedFingerprintTest extends TransferFixture {
 
     assertThat(holder.store.verifyBlob(actual.digest())).isTrue();
     assertThat(consumer.fetchBundle(createBundle(actual.digest()), holder)).isTrue();
+  }
+
+  @Test
+  void aDamagedMacFailsOnlyOneRead() throws Exception {
+    Path file = writeFile("file", LARGE_BYTES);
+    BlobFingerprint actual = hashFile(file);
+    install(holder, file, new BlobFingerprint(actual.digest(), flipBit(actual.mac())));
+
+    assertThatThrownBy(() -> holder.store.readContent(actual.digest()))
+        .isInstanceOf(MissingBlobException.class);
+
+    assertThat(holder.store.readContent(actual.digest()).toByteArray())
+        .isEqualTo(Files.readAllBytes(file));
   }
 
   /** This is what a download asks of a holder whose content has not matched its digest. */
