@@ -85,6 +85,26 @@ class DamagedFingerprintTest extends TransferFixture {
     assertThat(peer.store.containsBlob(digest)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aSecondFetchSucceedsFromAHolderWhoseMacWasDamaged(boolean isStriped, boolean isLinked)
+      throws Exception {
+    Path file = writeFile("file", isStriped ? STRIPED_BYTES : LARGE_BYTES);
+    BlobFingerprint actual = hashFile(file);
+    install(holder, file, new BlobFingerprint(actual.digest(), flipBit(actual.mac())));
+    StorageNode node = isLinked ? startNode(holder.address.getMachine()) : consumer;
+    Bundle bundle = createBundle(actual.digest());
+
+    try {
+      node.fetchBundle(bundle, holder);
+    } catch (BlobUnavailableException _) {
+      // The report of this failure has renewed the MAC.
+    }
+
+    assertThat(node.fetchBundle(bundle, holder)).isTrue();
+    assertThat(Files.mismatch(node.store.getBlobFile(actual.digest()), file)).isEqualTo(-1);
+  }
+
   private static Bundle createBundle(Digest digest) {
     return Bundle.newBuilder()
         .addEntries(FileEntry.newBuilder().setPath("file").setFile(digest))
