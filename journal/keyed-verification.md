@@ -48,3 +48,4 @@ a shared VM, over loopback, without start-up caches. The builds alternated.
 | With the MAC | 5.5, 6.7, 5.6 | 3.4, 3.6, 3.5 |
 
 The other cores had a load average of 100 to 150. The totals vary with the cost of pages that the VM touches for the first time, so the gain is the 1.4 s in user space.
+These runs precede the three fixes, which concern the scrubber, queries and damage. None of those occurs in them.

@@ -8,7 +8,7 @@ import dev.freezeframe.protocol.Digest;
  *
  * @param mac a random key and the content's {@link LibcryptoMac} tag under that key, or empty. A
  *     {@link BlobHasher} has computed it from the same buffers as {@code digest}. Workers keep it
- *     only in memory and send it only to each other, so no change of the content can depend on it.
+ *     only in memory and send it only to other nodes, so no change of the content can depend on it.
  */
 public record BlobFingerprint(Digest digest, ByteString mac) {
   public static BlobFingerprint fromDigest(Digest digest) {
