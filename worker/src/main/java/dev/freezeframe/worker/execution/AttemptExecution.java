@@ -186,6 +186,11 @@ final class AttemptExecution implements TaskExecution {
   }
 
   @Override
+  public boolean mayHaveAccessed(List<String> paths) {
+    return sandbox.isPresent() && steps.mayHaveAccessed(paths);
+  }
+
+  @Override
   public void killProcesses() {
     sandbox.ifPresent(Sandbox::kill);
   }
