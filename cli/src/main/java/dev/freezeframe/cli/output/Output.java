@@ -45,7 +45,11 @@ public final class Output {
 
   /** Prints one line to standard error. */
   public void printProgress(String line) {
-    printLines(standardError, StandardStream.ERROR, List.of(line));
+    printProgress(List.of(line));
+  }
+
+  public void printProgress(List<String> lines) {
+    printLines(standardError, StandardStream.ERROR, lines);
   }
 
   /** Prints an error, and with {@code --json} its document unless a result was already printed. */
@@ -92,9 +96,11 @@ public final class Output {
 
   private static void printLines(PrintStream stream, StandardStream device, List<String> lines) {
     boolean showsColors = device.showsColors();
+    StringBuilder text = new StringBuilder();
     for (String line : lines) {
-      stream.println(TerminalText.renderLine(line, showsColors));
+      text.append(TerminalText.renderLine(line, showsColors)).append('\n');
     }
+    stream.print(text);
     stream.flush();
   }
 }

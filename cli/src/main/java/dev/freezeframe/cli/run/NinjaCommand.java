@@ -1,5 +1,6 @@
 package dev.freezeframe.cli.run;
 
+import dev.freezeframe.action.OutputGlobs;
 import dev.freezeframe.api.breakpoint.BreakpointInfo;
 import dev.freezeframe.api.breakpoint.BreakpointRequest;
 import dev.freezeframe.api.command.CommandRequest;
@@ -18,14 +19,19 @@ import dev.freezeframe.cli.output.Output;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.text.StatusText;
 import dev.freezeframe.client.toolchain.ToolchainPlanner;
+import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.NinjaPaths;
 import dev.freezeframe.ninja.run.BuildLoader;
 import dev.freezeframe.ninja.run.ClientEnvironment;
 import dev.freezeframe.ninja.run.NinjaBuild;
 import dev.freezeframe.ninja.run.PlannedRun;
+import dev.freezeframe.ninja.run.RunFollower;
+import dev.freezeframe.ninja.run.RunOutcome;
 import dev.freezeframe.ninja.run.RunReviser;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -102,7 +108,7 @@ public final class NinjaCommand extends CliCommand {
 
   @Option(
       names = {"--test", "--ctest"},
-      description = "Run each CTest or Meson test as a task after the targets that it needs.")
+      description = "Run each CTest or Meson test as a task, after all targets.")
   boolean runsTests;
 
   @Option(
@@ -110,6 +116,21 @@ public final class NinjaCommand extends CliCommand {
       paramLabel = "REGEX",
       description = "Like --test, for the tests whose names match.")
   @Nullable String testPattern;
+
+  @Option(
+      names = "--junit-xml",
+      paramLabel = "FILE",
+      description = "Write the results of the tests to this file.")
+  @Nullable Path junitFile;
+
+  @Option(
+      names = "--download",
+      paramLabel = "GLOB",
+      description = "Write only the declared outputs that match. No edge becomes up to date.")
+  List<String> downloadGlobs = new ArrayList<>();
+
+  @Option(names = "--no-download", description = "Like --download, but write no output.")
+  boolean downloadsNothing;
 
   @Option(
       names = "--label",
@@ -166,6 +187,7 @@ public final class NinjaCommand extends CliCommand {
   protected ExitCode executeCommand(CommandContext context)
       throws IOException, InterruptedException {
     Output output = context.output();
+    checkResultOptions();
     if (attachedRun != null) {
       if (detach || dryRun || !targets.isEmpty()) {
         throw CommandException.forInvalidInput(
@@ -174,14 +196,33 @@ public final class NinjaCommand extends CliCommand {
       try (BuildLoader loader =
               new BuildLoader(buildDirectory, manifestName, output::printProgress);
           FreezeframeClient client = context.connectClient()) {
-        return reportStatus(
-            loader
-                .loadForSubmittedRun()
-                .collectOutputs(client, attachedRun, createFollower(client, attachedRun, output)),
+        return reportOutcome(
+            loader.collectSubmittedRun(
+                client, attachedRun, findSelection(), createFollower(client, attachedRun, output)),
             output);
       }
     }
     return buildTargets(context, output);
+  }
+
+  private void checkResultOptions() throws IOException {
+    if (downloadsNothing && !downloadGlobs.isEmpty()) {
+      throw CommandException.forInvalidInput("--no-download excludes --download");
+    }
+    if (detach && (junitFile != null || findSelection().isPresent())) {
+      throw CommandException.forInvalidInput(
+          "--detach takes neither --junit-xml nor --download nor --no-download; pass them with --attach");
+    }
+    if (junitFile != null && !dryRun) {
+      if (attachedRun == null && !runsTests && testPattern == null) {
+        throw CommandException.forInvalidInput(
+            "--junit-xml needs --test, --test-regex or --attach");
+      }
+      // A command that fails early must not leave the report of an earlier one.
+      if (Files.isRegularFile(junitFile, LinkOption.NOFOLLOW_LINKS)) {
+        Files.delete(junitFile);
+      }
+    }
   }
 
   private ExitCode buildTargets(CommandContext context, Output output)
@@ -201,10 +242,14 @@ public final class NinjaCommand extends CliCommand {
           return reportUpToDate(loader, output);
         }
         NinjaBuild build = loaded.get();
+        findSelection().ifPresent(build::checkSelection);
         Optional<RunStatus> interrupted =
             mayReuseRun && build.hasInterruptedCommand()
                 ? build.findInterruptedRun(access.getConfigured().getClient())
                 : Optional.empty();
+        // The outputs of a finished run would all be downloaded.
+        interrupted =
+            interrupted.filter(status -> findSelection().isEmpty() || !status.state().isFinished());
         mayReuseRun = false;
         if (interrupted.isPresent() && interrupted.get().state().isFinished()) {
           build.collectInterruptedRun(access.getConfigured().getClient(), interrupted.get());
@@ -236,14 +281,14 @@ public final class NinjaCommand extends CliCommand {
                 build,
                 run.get(),
                 output::printProgress);
-        RunReviser.Outcome outcome =
+        RunOutcome outcome =
             executeRun(
                 reviser, build, run.get(), interrupted, access, runCount + 1, breakpoints, output);
         runCount++;
         RunStatus status = outcome.status();
         breakpoints = status.breakpoints();
 
-        boolean hasNewEdges = outcome.plan().needsAnotherRun();
+        boolean hasNewEdges = reviser.needsAnotherRun();
         boolean isMixed = !outcome.mixedNames().isEmpty();
         if (isMixed) {
           output.printProgress(
@@ -253,13 +298,13 @@ public final class NinjaCommand extends CliCommand {
         boolean isIncomplete =
             hasNewEdges
                 || outcome.isDiscarded()
-                || build.hasUnconfirmedRun()
+                || outcome.isUnconfirmed()
                 || (isMixed && status.state() == RunState.SUCCEEDED);
         if (status.state() == RunState.CANCELLED || !isIncomplete) {
           if (status.state() == RunState.SUCCEEDED) {
             loader.buildDeferredEdges(Optional.of(status));
           }
-          return reportStatus(status, output);
+          return reportOutcome(outcome, output);
         }
         if (!status.overrides().isEmpty()) {
           throw new IOException(
@@ -337,7 +382,7 @@ public final class NinjaCommand extends CliCommand {
     }
   }
 
-  private RunReviser.Outcome executeRun(
+  private RunOutcome executeRun(
       RunReviser reviser,
       NinjaBuild build,
       PlannedRun run,
@@ -379,18 +424,29 @@ public final class NinjaCommand extends CliCommand {
     return client.resumeRun(run, CommandRequest.newBuilder().build());
   }
 
-  private static RunReviser.Outcome followBuild(
+  private RunOutcome followBuild(
       RunReviser reviser, FreezeframeClient client, String run, Output output)
       throws IOException, InterruptedException {
-    return reviser.collectOutputs(client, run, createFollower(client, run, output));
+    return reviser.collectOutputs(
+        client, run, findSelection(), createFollower(client, run, output));
   }
 
-  private static NinjaBuild.RunFollower createFollower(
-      FreezeframeClient client, String run, Output output) {
+  private static RunFollower createFollower(FreezeframeClient client, String run, Output output) {
     return listener -> ProgressPrinter.followRun(client, run, output, listener);
   }
 
-  private static ExitCode reportStatus(RunStatus status, Output output) {
+  private Optional<OutputGlobs> findSelection() {
+    return Optional.of(
+            new OutputGlobs(downloadGlobs.stream().map(FileTrees::canonicalizePath).toList()))
+        .filter(_ -> downloadsNothing || !downloadGlobs.isEmpty());
+  }
+
+  private ExitCode reportOutcome(RunOutcome outcome, Output output) throws IOException {
+    RunStatus status = outcome.status();
+    if (junitFile != null) {
+      outcome.tests().writeJunitXml(junitFile);
+    }
+    output.printProgress(outcome.tests().formatSummary());
     output.printResult(status, () -> StatusText.formatStatus(status));
     return ExitCode.forState(status.state(), RunState.SUCCEEDED);
   }

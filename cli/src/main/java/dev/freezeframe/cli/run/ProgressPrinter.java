@@ -10,6 +10,7 @@ import dev.freezeframe.cli.output.StandardStream;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.RunEventStream;
 import dev.freezeframe.client.text.StatusText;
+import dev.freezeframe.client.text.TerminalText;
 import dev.freezeframe.client.text.Units;
 import java.time.Duration;
 import java.util.HashSet;
@@ -23,23 +24,30 @@ public final class ProgressPrinter {
   private static final Duration LOG_INTERVAL = Duration.ofSeconds(2);
 
   private static final String ERASE_LINE = "\r\033[K";
+
+  /** A line that has wrapped could not be erased. */
+  private static final String DISABLE_WRAPPING = "\033[?7l";
+
+  private static final String ENABLE_WRAPPING = "\033[?7h";
   private static final int BAR_WIDTH_COLUMNS = 16;
 
   private final Output output;
+  private final LongestTasks longestTasks;
   private final boolean terminal = StandardStream.ERROR.supportsEscapeSequences();
   private long lastLineNanos = System.nanoTime() - LOG_INTERVAL.toNanos();
   private long lastFrozenEpoch = -1;
   private int lastHitCount;
   private final Set<String> reportedFailures = new HashSet<>();
 
-  private ProgressPrinter(Output output) {
+  private ProgressPrinter(FreezeframeClient client, Output output) {
     this.output = output;
+    this.longestTasks = new LongestTasks(client);
   }
 
   /** Returns the final status, and also passes the earlier ones to {@code listener}. */
   public static RunStatus followRun(
       FreezeframeClient client, String run, Output output, Consumer<RunStatus> listener) {
-    ProgressPrinter progress = new ProgressPrinter(output);
+    ProgressPrinter progress = new ProgressPrinter(client, output);
     StallDetector stalls = new StallDetector(client);
     try (RunEventStream events = client.openEvents(run)) {
       while (true) {
@@ -75,7 +83,7 @@ public final class ProgressPrinter {
       printLines(StatusText.formatStatus(status));
       printLines(List.of("Waiting for a resume. Attach with: freezeframe debug " + status.run()));
     }
-    String counts = StatusText.formatTaskCounts(status);
+    String counts = StatusText.formatTaskCounts(status) + longestTasks.describeTasks(status);
     if (terminal) {
       int filled =
           BAR_WIDTH_COLUMNS * status.countTasks(TaskStatus.SUCCEEDED) / status.countAllTasks();
@@ -94,7 +102,9 @@ public final class ProgressPrinter {
 
   private void replaceProgressLine(String text) {
     if (terminal) {
-      output.getStandardError().print(ERASE_LINE + text);
+      output
+          .getStandardError()
+          .print(ERASE_LINE + DISABLE_WRAPPING + TerminalText.escapeText(text) + ENABLE_WRAPPING);
       output.getStandardError().flush();
     }
   }

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.storage;
 
+import dev.freezeframe.action.OutputGlobs;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
@@ -20,11 +21,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The results of a Ninja build that a client lacks, and their files. */
 final class BuildResultSelection {
   private final RunView run;
+  private final Predicate<String> isOutputRequested;
   private final BuildResults.Builder results = BuildResults.newBuilder();
   private final List<OutputSelection> files = new ArrayList<>();
   private final List<AttemptId> attempts = new ArrayList<>();
@@ -32,6 +35,7 @@ final class BuildResultSelection {
   BuildResultSelection(
       RunView run, BuildResultRequest request, Map<WorkerId, WorkerState> workers) {
     this.run = run;
+    this.isOutputRequested = selectOutputs(run, request);
     WorkflowSettings settings = run.graph().getPlan().getSettings();
     if (!settings.hasWorkspace()) {
       throw ApiException.createInvalidRequest(
@@ -85,6 +89,15 @@ final class BuildResultSelection {
   /** Returns every attempt that has a result, including those that the client knows. */
   List<AttemptId> getAttempts() {
     return attempts;
+  }
+
+  private static Predicate<String> selectOutputs(RunView run, BuildResultRequest request) {
+    if (!request.hasOutputGlobs()) {
+      return _ -> true;
+    }
+    OutputGlobs globs = new OutputGlobs(request.getOutputGlobs().getPathsList());
+    Set<String> dyndepFiles = Set.copyOf(run.graph().listDyndepFiles());
+    return path -> dyndepFiles.contains(path) || globs.selectsPath(path);
   }
 
   private void addSubmittedFile(String path, WorkflowSettings settings) {
@@ -151,7 +164,9 @@ final class BuildResultSelection {
       addObservationFile(attempt, result, result.getPartialObservations());
     }
     for (int index = 0; index < outputs.size(); index++) {
-      if (outputs.get(index).hasFile()) {
+      String path = outputs.get(index).getPath();
+      if (outputs.get(index).hasFile()
+          && (isOutputRequested.test(path) || path.equals(plan.getEdge().getDepfile()))) {
         addFile(attempt, result, Integer.toString(index), outputs.get(index).toBuilder());
       }
     }

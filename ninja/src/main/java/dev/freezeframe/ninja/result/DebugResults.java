@@ -147,7 +147,9 @@ public final class DebugResults {
                       EdgeExecution.hasSameContent(file, output)
                           && file.getExecutable() == output.getExecutable())
               .isPresent();
-      if (isUnchanged || StagedResult.isDiscardedDepfile(output, staged.result().getEdge())) {
+      if (isUnchanged
+          || output.equals(StagedResult.OMITTED_OUTPUT)
+          || StagedResult.isDiscardedDepfile(output, staged.result().getEdge())) {
         selected.add(StagedResult.OMITTED_OUTPUT);
       } else if (context.isInBuildDirectory(path)
           && execution

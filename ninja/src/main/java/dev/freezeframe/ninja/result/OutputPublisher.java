@@ -91,15 +91,20 @@ public final class OutputPublisher {
     trustsFileDigests = !published.hasRecordOfRun();
   }
 
-  /** Writes nothing. Call it once, with each of {@code results} after its dependencies. */
-  void selectChanges(List<StagedResult> results, List<FileEntry> sourceOverrides)
+  /**
+   * Writes nothing. Call it once, with each of {@code results} after its dependencies.
+   *
+   * @param isPartial the results lack outputs, so nothing of an earlier publication is undone
+   */
+  void selectChanges(List<StagedResult> results, List<FileEntry> sourceOverrides, boolean isPartial)
       throws IOException {
     Set<String> overriddenPaths =
         sourceOverrides.stream().map(this::resolvePath).collect(Collectors.toSet());
     LocalChanges changes = collectChanges(results);
     // Only attempts that have been superseded since an earlier publication have changed these.
     for (String path : published.listRunPaths()) {
-      if (changes.findChange(path).isEmpty()
+      if (!isPartial
+          && changes.findChange(path).isEmpty()
           && !overriddenPaths.contains(path)
           && !logFiles.contains(Path.of(path))) {
         undonePaths.add(path);

@@ -4,6 +4,7 @@ import dev.freezeframe.action.DigestCache;
 import dev.freezeframe.action.FileView;
 import dev.freezeframe.action.LocalFileView;
 import dev.freezeframe.action.Observations;
+import dev.freezeframe.action.OutputGlobs;
 import dev.freezeframe.action.PathResolver;
 import dev.freezeframe.action.UnknownAnswerException;
 import dev.freezeframe.files.FileTrees;
@@ -28,6 +29,7 @@ import java.util.Optional;
  * @param dyndepFiles as the run has left them
  * @param submitted the source and build directories at the submission
  * @param isGraphOfRun false if the manifest of a detached or interrupted run has changed since
+ * @param selection if present, only these outputs have been downloaded
  */
 public record RunContext(
     BuildGraph graph,
@@ -36,7 +38,8 @@ public record RunContext(
     LocalEdges localEdges,
     FileView submitted,
     PublishedVersions published,
-    boolean isGraphOfRun) {
+    boolean isGraphOfRun,
+    Optional<OutputGlobs> selection) {
 
   /** Returns whether {@code submitted} has the present files of the manifest. */
   public static boolean hasManifest(BuildGraph graph, FileView submitted, LocalFileView current)

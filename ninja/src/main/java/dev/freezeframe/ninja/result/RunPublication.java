@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.result;
 
+import dev.freezeframe.action.OutputGlobs;
 import dev.freezeframe.ninja.local.NinjaState;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.state.FileDigests;
@@ -50,21 +51,31 @@ public final class RunPublication {
             .map(StagedResult::result)
             .noneMatch(result -> !result.getSkipped() && result.getEdge().getObservesTimestamps());
     BitSet changedTasks = new BitSet();
-    for (StagedResult staged : results) {
+    Set<String> dyndepFiles = Set.copyOf(context.graph().listDyndepFiles());
+    for (StagedResult complete : results) {
+      StagedResult staged = isPartial() ? keepSelectedOutputs(complete, dyndepFiles) : complete;
       EdgeResult result = staged.result();
       boolean hasChangedAncestor =
           result.getDependenciesList().stream().anyMatch(changedTasks::get);
       changedTasks.set(result.getTask(), hasChangedAncestor);
       if (staged.isDebugResult()) {
         selectedResults.add(debugResults.selectOutputs(staged, statefulEdges.mustWithhold(staged)));
-      } else if (mayKeepTimes && !hasChangedAncestor && repeatsCurrentFiles(staged)) {
+      } else if (mayKeepTimes
+          && !isPartial()
+          && !hasChangedAncestor
+          && repeatsCurrentFiles(staged)) {
         selectedResults.add(staged.markSkipped());
       } else {
         selectedResults.add(staged);
         changedTasks.set(result.getTask(), hasChangedAncestor || result.getOutputsCount() > 0);
       }
     }
-    publisher.selectChanges(selectedResults, sourceOverrides);
+    publisher.selectChanges(selectedResults, sourceOverrides, isPartial());
+  }
+
+  /** Returns whether only some outputs are written, so that no edge becomes up to date. */
+  public boolean isPartial() {
+    return context.selection().isPresent();
   }
 
   public RunContext getContext() {
@@ -101,10 +112,12 @@ public final class RunPublication {
     // A task may have replaced the log, and the times of the outputs are new.
     NinjaState current = new NinjaState(context.graph());
     current.invalidateEdges(changedEdges);
-    if (context.isGraphOfRun()) {
+    if (context.isGraphOfRun() && !isPartial()) {
       current.recordExecutions(listExecutions(), TimeUnit.MILLISECONDS.toNanos(submissionTimeMs));
     }
-    statefulEdges.saveLocalEdges();
+    if (!isPartial()) {
+      statefulEdges.saveLocalEdges();
+    }
 
     selectedResults.parallelStream()
         .flatMap(staged -> staged.result().getOutputsList().stream())
@@ -141,6 +154,24 @@ public final class RunPublication {
     return edge.isPresent()
         && ninja.isUpToDate(edge.get())
         && publisher.hasLocalVersions(context.listOutputs(staged));
+  }
+
+  /** Keeps only files that an invalid entry in its log makes {@code ninja} write again. */
+  private StagedResult keepSelectedOutputs(StagedResult staged, Set<String> dyndepFiles) {
+    OutputGlobs globs = context.selection().orElseThrow();
+    Optional<EdgeExecution> execution =
+        context.findExecution(staged).filter(found -> !found.getEdge().isGenerator());
+    List<FileEntry> outputs = new ArrayList<>();
+    for (FileEntry output : staged.result().getOutputsList()) {
+      String path = output.getPath();
+      boolean isSelected =
+          (dyndepFiles.contains(path) || globs.selectsPath(path))
+              && execution
+                  .filter(found -> found.declaresTree(context.resolvePath(path)))
+                  .isPresent();
+      outputs.add(isSelected ? output : StagedResult.OMITTED_OUTPUT);
+    }
+    return staged.replaceOutputs(outputs);
   }
 
   private List<BuildEdge> listChangedEdges() {

@@ -1,6 +1,8 @@
 package dev.freezeframe.ninja.run;
 
+import dev.freezeframe.action.OutputGlobs;
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.local.LocalEdges;
 import dev.freezeframe.ninja.local.LocalPlan;
@@ -9,14 +11,12 @@ import dev.freezeframe.ninja.result.DebugResults;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
 import dev.freezeframe.ninja.state.BuildSummaries;
 import dev.freezeframe.ninja.state.StateDirectory;
-import dev.freezeframe.protocol.BuildState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * Locks a build directory until it is closed, and reads its manifest and its state concurrently.
@@ -28,12 +28,11 @@ public final class BuildLoader implements Closeable {
   private final String manifestName;
   private final StateDirectory stateDirectory;
   private BackgroundTask<BuildGraph> firstGraph;
-  private final Consumer<String> printLine;
+  private final BuildConsole console;
   private final LocalEdges localEdges;
   private Optional<LocalPlan> localPlan = Optional.empty();
 
-  /** {@code printLine} receives what commands print. */
-  public BuildLoader(Path buildDirectory, String manifestName, Consumer<String> printLine)
+  public BuildLoader(Path buildDirectory, String manifestName, BuildConsole console)
       throws IOException {
     Path directory = buildDirectory.toRealPath();
     // Fails before it leaves a state in what is not a build directory.
@@ -42,7 +41,7 @@ public final class BuildLoader implements Closeable {
     this.manifestName = manifestName;
     this.stateDirectory = new StateDirectory(directory);
     this.firstGraph = startParser(directory, manifestName);
-    this.printLine = printLine;
+    this.console = console;
     this.localEdges = new LocalEdges(stateDirectory);
   }
 
@@ -74,12 +73,12 @@ public final class BuildLoader implements Closeable {
     BackgroundTask<RunPlanner> early = new BackgroundTask<>("history-check", createPlanner);
     ManifestRegenerator.Result loaded =
         ManifestRegenerator.loadCurrentGraph(
-            stateDirectory, manifestName, firstGraph.awaitValue(), dryRun, printLine);
+            stateDirectory, manifestName, firstGraph.awaitValue(), dryRun, console::printLine);
     Optional<RunPlanner> ready = loaded.hasRunCommands() ? Optional.empty() : awaitPlanner(early);
     RunPlanner planner = ready.isPresent() ? ready.get() : createPlanner.computeValue();
     BuildGraph graph = loaded.graph();
     LocalPlan local = planLocalEdges(graph, options, planner);
-    if (local.buildEarlyEdges(printLine)) {
+    if (local.buildEarlyEdges(console::printLine)) {
       planner = createPlanner.computeValue();
       // A local edge can write an input of the manifest, or ninja can regenerate it.
       if (!graph.areManifestFilesUnchanged()) {
@@ -90,13 +89,7 @@ public final class BuildLoader implements Closeable {
     localPlan = Optional.of(local);
     return Optional.of(
         new NinjaBuild(
-            stateDirectory,
-            graph,
-            planner.getHistory(),
-            planner.getDigests(),
-            localEdges,
-            Optional.of(new NinjaBuild.Planning(planner, local)),
-            printLine));
+            stateDirectory, graph, localEdges, new NinjaBuild.Planning(planner, local), console));
   }
 
   /** Returns whether the last loaded build leaves edges to {@code ninja}. */
@@ -119,7 +112,7 @@ public final class BuildLoader implements Closeable {
           "%s did not run, because the outputs of run %s have changes from exec or a restart. Apply them to the local files and build again"
               .formatted(names, run.get().run()));
     }
-    localPlan.orElseThrow().buildDeferredEdges(printLine);
+    localPlan.orElseThrow().buildDeferredEdges(console::printLine);
   }
 
   private LocalPlan planLocalEdges(BuildGraph graph, BuildOptions options, RunPlanner planner)
@@ -134,14 +127,15 @@ public final class BuildLoader implements Closeable {
     return loadForNewRun(options);
   }
 
-  /**
-   * Loads what is needed to collect the outputs of the last run that was submitted from the
-   * directory.
-   */
-  public NinjaBuild loadForSubmittedRun() throws IOException {
-    BuildState state = stateDirectory.readState();
-    return NinjaBuild.restoreBuild(
-        stateDirectory, state, firstGraph.awaitValue(), localEdges, printLine);
+  /** Waits for {@code run}, the last one submitted from the directory, and writes its outputs. */
+  public RunOutcome collectSubmittedRun(
+      FreezeframeClient client, String run, Optional<OutputGlobs> selection, RunFollower follower)
+      throws IOException, InterruptedException {
+    SubmissionState state =
+        SubmissionState.restoreState(stateDirectory, stateDirectory.readState());
+    return new RunCollector(
+            firstGraph.awaitValue(), state, localEdges, Optional.empty(), selection, console)
+        .collectOutputs(client, run, follower, /* isAdoptedRun= */ false);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.freezeframe.ninja.run;
 
 import dev.freezeframe.action.ObservationReader;
+import dev.freezeframe.action.OutputGlobs;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskStatus;
@@ -28,6 +29,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -44,6 +46,7 @@ final class ResultDownloader {
   private static final Duration MAX_DOWNLOAD_DELAY = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_RETRIES = 5;
+  private static final int LINES_PER_WRITE = 1024;
 
   /** One thread decrypts, hashes and writes about 200 MB/s, and a build often ends with links. */
   private static final int SHARD_COUNT = 4;
@@ -56,9 +59,10 @@ final class ResultDownloader {
   private final String run;
   private final BuildGraph graph;
   private final Path stagingDirectory;
+  private final Optional<OutputGlobs> selection;
   private final boolean printsCommands;
   private final ObservationReader observationReader;
-  private final Consumer<String> printLine;
+  private final BuildConsole console;
   private final SortedMap<Integer, KnownResult> resultsByTask = new TreeMap<>();
 
   private BuildResults latest = BuildResults.getDefaultInstance();
@@ -68,21 +72,22 @@ final class ResultDownloader {
       String run,
       BuildGraph graph,
       Path stagingDirectory,
+      Optional<OutputGlobs> selection,
       boolean printsCommands,
       Consumer<Observation> onNewObservation,
-      Consumer<String> printLine) {
+      BuildConsole console) {
     this.observationReader = new ObservationReader(onNewObservation);
     this.client = client;
     this.run = run;
     this.graph = graph;
     this.stagingDirectory = stagingDirectory;
+    this.selection = selection;
     this.printsCommands = printsCommands;
-    this.printLine = printLine;
+    this.console = console;
   }
 
   /** Downloads in the background until {@code follower} returns, and then the remaining results. */
-  RunStatus downloadWhileWaiting(NinjaBuild.RunFollower follower)
-      throws IOException, InterruptedException {
+  RunStatus downloadWhileWaiting(RunFollower follower) throws IOException, InterruptedException {
     DownloadPacer pacer = new DownloadPacer(MAX_DOWNLOAD_DELAY);
     Thread prefetcher =
         Thread.ofPlatform().daemon().name("result-prefetcher").start(() -> prefetchResults(pacer));
@@ -183,6 +188,7 @@ final class ResultDownloader {
 
   private BuildResultRequest.Builder createRequest() {
     BuildResultRequest.Builder request = BuildResultRequest.newBuilder();
+    selection.ifPresent(present -> request.getOutputGlobsBuilder().addAllPaths(present.globs()));
     int taskCount = resultsByTask.isEmpty() ? 0 : resultsByTask.lastKey() + 1;
     request.addAllKnownAttempts(Collections.nCopies(taskCount, 0));
     resultsByTask.forEach((task, result) -> request.setKnownAttempts(task, result.attemptNumber()));
@@ -240,11 +246,21 @@ final class ResultDownloader {
   private void printCommand(EdgeResult result) {
     String command =
         EdgeRecipe.expandRecipe(graph.findProducer(result.getTaskName()).orElseThrow()).command();
-    printLine.accept(result.getOverridden() ? command + " # changed by a restart" : command);
+    console.printLine(result.getOverridden() ? command + " # changed by a restart" : command);
   }
 
   private void printLog(StagedResult staged) throws IOException {
-    printLine.accept("Output of " + staged.result().getTaskName() + ":");
-    TaskOutputText.printLines(Files.newInputStream(staged.getLogFile()), printLine);
+    List<String> lines =
+        new ArrayList<>(List.of("Output of " + staged.result().getTaskName() + ":"));
+    TaskOutputText.printLines(
+        Files.newInputStream(staged.getLogFile()),
+        line -> {
+          lines.add(line);
+          if (lines.size() == LINES_PER_WRITE) {
+            console.printLines(lines);
+            lines.clear();
+          }
+        });
+    console.printLines(lines);
   }
 }

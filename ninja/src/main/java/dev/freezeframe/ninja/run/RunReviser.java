@@ -1,5 +1,6 @@
 package dev.freezeframe.ninja.run;
 
+import dev.freezeframe.action.OutputGlobs;
 import dev.freezeframe.api.ErrorCode;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
@@ -9,7 +10,6 @@ import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -17,15 +17,6 @@ import java.util.function.Consumer;
  * thread-safe.
  */
 public final class RunReviser {
-  /**
-   * How a run has ended, and its last plan.
-   *
-   * @param mixedNames as in {@link NinjaBuild#getMixedNames}
-   * @param isDiscarded nothing was written, because further edges are left to {@code ninja}
-   */
-  public record Outcome(
-      RunStatus status, PlannedRun plan, Set<String> mixedNames, boolean isDiscarded) {}
-
   /** Abandons the downloads of the old plan. */
   private static final class OutdatedPlanException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -58,8 +49,8 @@ public final class RunReviser {
   }
 
   /** Like {@link NinjaBuild#collectOutputs}. */
-  public Outcome collectOutputs(
-      FreezeframeClient client, String run, NinjaBuild.RunFollower follower)
+  public RunOutcome collectOutputs(
+      FreezeframeClient client, String run, Optional<OutputGlobs> selection, RunFollower follower)
       throws IOException, InterruptedException {
     Consumer<RunStatus> checkPlan =
         status -> {
@@ -69,21 +60,24 @@ public final class RunReviser {
         };
     while (true) {
       try {
-        RunStatus status =
-            build.collectOutputs(
-                client,
-                run,
-                listener -> {
-                  RunStatus last = follower.followRun(listener.andThen(checkPlan));
-                  checkPlan.accept(last);
-                  return last;
-                });
-
-        return new Outcome(status, plan, build.getMixedNames(), build.hasDiscardedRun());
+        return build.collectOutputs(
+            client,
+            run,
+            selection,
+            listener -> {
+              RunStatus last = follower.followRun(listener.andThen(checkPlan));
+              checkPlan.accept(last);
+              return last;
+            });
       } catch (OutdatedPlanException _) {
         revisePlanWithRescans(client, client.getStatus(run));
       }
     }
+  }
+
+  /** See {@link PlannedRun#needsAnotherRun}, which this asks of the last plan. */
+  public boolean needsAnotherRun() {
+    return plan.needsAnotherRun();
   }
 
   private void revisePlanWithRescans(FreezeframeClient client, RunStatus status)

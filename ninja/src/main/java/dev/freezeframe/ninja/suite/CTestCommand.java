@@ -55,7 +55,7 @@ record CTestCommand(String text, String pattern) {
       throw new InvalidWorkflowException(
           "--test does not support "
               + option.group(1)
-              + " in CMAKE_CTEST_ARGUMENTS; the target \"test\" runs all tests in one task");
+              + " in CMAKE_CTEST_ARGUMENTS; the target \"test\" runs all tests in one task, and --junit-xml writes a report");
     }
     return new CTestCommand(command.map(found -> found.group(1)).orElse("ctest"), pattern);
   }
