@@ -52,6 +52,8 @@ public record BuildOptions(
     VERBOSE,
     EXPLAIN,
     DETACHED,
+    /** The run has a task for every needed edge, however many of them are up to date. */
+    ALL_EDGES,
     /** The plan is for an existing run, which needs one even if no edge is outdated. */
     REVISION
   }

@@ -107,6 +107,11 @@ public final class NinjaCommand extends CliCommand {
   boolean rebuild;
 
   @Option(
+      names = "--all-edges",
+      description = "Give every up-to-date edge a task, so that a restart can reach it.")
+  boolean includesAllEdges;
+
+  @Option(
       names = {"--test", "--ctest"},
       description = "Run each CTest or Meson test as a task, after all targets.")
   boolean runsTests;
@@ -465,6 +470,14 @@ public final class NinjaCommand extends CliCommand {
     }
     if (detach) {
       modes.add(BuildOptions.Mode.DETACHED);
+    }
+    SubmitOptions submission = submissionOptions.toSubmitOptions();
+    if (includesAllEdges
+        || detach
+        || submission.paused()
+        || submission.onFailure() == OnFailure.FREEZE
+        || submission.onFailure() == OnFailure.HOLD) {
+      modes.add(BuildOptions.Mode.ALL_EDGES);
     }
     if (verbose) {
       modes.add(BuildOptions.Mode.VERBOSE);

@@ -73,7 +73,7 @@ final class BuildRestartFiles implements RestartFiles {
 
   @Override
   public List<Integer> findReaders(SourceReplacement replacement, AddedInputs added)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     RunView replaced =
         new RunView(
             RestartManager.replaceSources(run.header(), replacement).build(),
@@ -82,6 +82,10 @@ final class BuildRestartFiles implements RestartFiles {
             run.history());
     RunFiles files = new RunFiles(replaced, bundles);
     Set<String> affectedPaths = listAffectedPaths(replacement.getSaved());
+    // A regenerated manifest brings a plan with all edges.
+    if (!run.graph().hasManifestInput(replacement.getSaved().getBundle().getEntriesList())) {
+      checkOmittedEdges(files, affectedPaths);
+    }
     Queue<Integer> readers = new ConcurrentLinkedQueue<>();
     ParallelTasks.runAll(
         IntStream.range(0, run.tasks().size()).boxed().toList(),
@@ -93,6 +97,22 @@ final class BuildRestartFiles implements RestartFiles {
           }
         });
     return readers.stream().sorted().toList();
+  }
+
+  /** Refuses a replacement that an edge without a task would have to read. */
+  private void checkOmittedEdges(RunFiles files, Set<String> affectedPaths) throws IOException {
+    BuildView replaced = files.createSourceView();
+    for (Observation recorded : files.loadOmittedObservations()) {
+      String path = recorded.getPath();
+      if (affectedPaths.contains(path)
+          && replaced.covers(path)
+          && !Observations.observePath(replaced, path, recorded.getKind())
+              .equals(Observations.observePath(sources, path, recorded.getKind()))) {
+        throw ApiException.createInvalidRequest(
+            "the replacement changes \"%s\", which one of the %d up-to-date edges that this run omits has read. Edit the file and build again, or submit the build with --all-edges"
+                .formatted(path, workspace.getOmittedEdgeCount()));
+      }
+    }
   }
 
   /** The leader reads a dyndep file, so that file is not among the task's observations. */

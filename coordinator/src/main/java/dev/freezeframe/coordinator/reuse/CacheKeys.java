@@ -51,8 +51,11 @@ final class CacheKeys {
                 joinFields(
                     Stream.concat(
                         plan.getOutputsList().stream(), plan.getNestedOutputsList().stream())),
-                joinFields(plan.getSourcesList().stream().map(CacheKeys::describeSource)),
-                joinFields(plan.getArtifactInputsList().stream().map(ArtifactInput::getPath)),
+                joinFields(
+                    Stream.concat(
+                            plan.getSourcesList().stream().map(CacheKeys::describeSource),
+                            plan.getArtifactInputsList().stream().map(ArtifactInput::getPath))
+                        .sorted()),
                 workspace.getBuildDirectory(),
                 joinFields(workspace.getRootsList().stream().map(FileEntry::getPath)),
                 edge.getDepfile(),
@@ -62,10 +65,13 @@ final class CacheKeys {
     return Digests.computeDigest(ByteString.copyFromUtf8(text)).getSha256();
   }
 
+  /** The output of an edge that the plan omits has no digest, and counts like an artifact. */
   private static String describeSource(FileEntry source) {
-    return source.getPath()
-        + "/"
-        + Digests.toHex(source.hasFile() ? source.getFile() : source.getDirectory());
+    return source.hasFile() || source.hasDirectory()
+        ? source.getPath()
+            + "\0"
+            + Digests.toHex(source.hasFile() ? source.getFile() : source.getDirectory())
+        : source.getPath();
   }
 
   private static String joinMap(Map<String, String> values) {

@@ -111,7 +111,7 @@ public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartF
 
   /** Returns every task that has read one of the replaced files, or still may. */
   List<Integer> findReaders(SourceReplacement replacement, AddedInputs added)
-      throws InterruptedException;
+      throws IOException, InterruptedException;
 
   /** Returns {@code path} as the plan spells it. */
   String unifyPath(String path);

@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
+import dev.freezeframe.protocol.ObservationSubset;
 import dev.freezeframe.protocol.ObservationTable;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,6 +189,19 @@ public final class RunFiles {
         ? ObservationTables.selectObservations(
             loadSharedTable(set.getBlob()), set.getSelectionIndex())
         : observationReader.loadObservations(set, bundles.openBundle(result.getSaved()));
+  }
+
+  /** Returns what the edges without a task have observed. */
+  List<Observation> loadOmittedObservations() throws IOException {
+    List<Observation> observations = new ArrayList<>();
+    for (ObservationSubset subset :
+        run.graph().getPlan().getSettings().getOmittedObservationsList()) {
+      ObservationTable table = loadSharedTable(subset.getTable());
+      BitSet.valueOf(subset.getIndexes().asReadOnlyByteBuffer()).stream()
+          .filter(index -> index < table.getObservationsCount())
+          .forEach(index -> observations.add(table.getObservations(index)));
+    }
+    return observations;
   }
 
   private synchronized ObservationTable loadSharedTable(Digest blob) throws IOException {

@@ -3,13 +3,17 @@ package dev.freezeframe.ninja.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.freezeframe.files.AtomicFiles;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The file {@code .ninja_log}, which has the command that built each output. After the header, a
@@ -39,15 +43,22 @@ final class NinjaLog {
   private final Path file;
   private final Map<String, Entry> entriesByOutput = new LinkedHashMap<>();
   private Optional<String> header = Optional.empty();
-  private boolean hasChanges;
+  private final Set<String> changedOutputs = new LinkedHashSet<>();
+  private Optional<FileStatus> status;
+  private int lineCount;
+
+  /** The file has {@link #header}, and its last line is complete. */
+  private boolean isAppendable;
 
   NinjaLog(Path file) throws IOException {
     this.file = file;
-    if (Files.isRegularFile(file)) {
+    this.status = findStatus();
+    if (status.isPresent()) {
       String text = new String(Files.readAllBytes(file), UTF_8);
       header = text.lines().findFirst().filter(line -> line.startsWith(HEADER_PREFIX));
       // Like ninja, it ignores a log without a header.
       header.ifPresent(_ -> text.lines().skip(1).forEach(this::parseLine));
+      isAppendable = header.isPresent() && text.endsWith("\n");
     }
   }
 
@@ -71,7 +82,7 @@ final class NinjaLog {
   /** Returns whether {@code ninja} has never written to it, and uses another version. */
   boolean needsConversion() {
     return !entriesByOutput.isEmpty()
-        && entriesByOutput.values().stream().noneMatch(Entry::isLocalExecution)
+        && !hasLocalExecutions()
         && isSupported()
         && findInstalledVersion().filter(version -> version != getVersion()).isPresent();
   }
@@ -79,27 +90,59 @@ final class NinjaLog {
   /** The caller must then replace the hashes of the commands. */
   void useInstalledVersion() {
     header = Optional.empty();
-    hasChanges = true;
+    isAppendable = false;
+    changedOutputs.addAll(entriesByOutput.keySet());
+  }
+
+  boolean hasLocalExecutions() {
+    return entriesByOutput.values().stream().anyMatch(Entry::isLocalExecution);
+  }
+
+  /** Returns whether the file is the one that this instance has last read or written. */
+  boolean isCurrent() throws IOException {
+    return status.equals(findStatus());
   }
 
   void putEntry(String output, Entry entry) {
-    hasChanges |= !entry.equals(entriesByOutput.put(output, entry));
+    if (!entry.equals(entriesByOutput.put(output, entry))) {
+      changedOutputs.add(output);
+    }
   }
 
+  /** Appends, as {@code ninja} does, until half of the lines are obsolete. */
   void saveChanges() throws IOException {
-    if (!hasChanges) {
+    if (changedOutputs.isEmpty()) {
       return;
     }
-    StringBuilder text = new StringBuilder(getHeader()).append('\n');
-    entriesByOutput.forEach(
-        (output, entry) -> {
-          text.append(entry.startMs()).append('\t').append(entry.endMs()).append('\t');
-          text.append(entry.modifiedTimeNanos()).append('\t').append(output).append('\t');
-          text.append(Long.toHexString(entry.commandHash())).append('\n');
-        });
-    Files.createDirectories(file.resolveSibling(""));
-    AtomicFiles.replaceFile(file, temporaryFile -> Files.writeString(temporaryFile, text));
-    hasChanges = false;
+    lineCount += changedOutputs.size();
+    if (isAppendable && lineCount <= 2 * entriesByOutput.size() && isCurrent()) {
+      Files.writeString(file, formatLines(changedOutputs), StandardOpenOption.APPEND);
+    } else {
+      String text = getHeader() + "\n" + formatLines(entriesByOutput.keySet());
+      Files.createDirectories(file.resolveSibling(""));
+      AtomicFiles.replaceFile(file, temporaryFile -> Files.writeString(temporaryFile, text));
+      lineCount = entriesByOutput.size();
+      isAppendable = true;
+    }
+    status = findStatus();
+    changedOutputs.clear();
+  }
+
+  private String formatLines(Set<String> outputs) {
+    StringBuilder text = new StringBuilder();
+    for (String output : outputs) {
+      Entry entry = findEntry(output).orElseThrow();
+      text.append(entry.startMs()).append('\t').append(entry.endMs()).append('\t');
+      text.append(entry.modifiedTimeNanos()).append('\t').append(output).append('\t');
+      text.append(Long.toHexString(entry.commandHash())).append('\n');
+    }
+    return text.toString();
+  }
+
+  private Optional<FileStatus> findStatus() throws IOException {
+    return Files.isRegularFile(file)
+        ? Optional.of(FileStatus.readStatus(file.toRealPath()))
+        : Optional.empty();
   }
 
   /** A new log has the version of the installed {@code ninja}, which discards any other. */
@@ -125,6 +168,7 @@ final class NinjaLog {
   }
 
   private void parseLine(String line) {
+    lineCount++;
     String[] fields = line.split("\t", -1);
     try {
       if (fields.length == FIELD_COUNT) {

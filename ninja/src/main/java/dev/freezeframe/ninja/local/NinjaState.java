@@ -41,8 +41,22 @@ public final class NinjaState {
   private @Nullable NinjaDeps deps;
 
   public NinjaState(BuildGraph graph) throws IOException {
+    this(graph, new NinjaLog(graph.getLogFile()));
+  }
+
+  private NinjaState(BuildGraph graph, NinjaLog log) {
     this.graph = graph;
-    this.log = new NinjaLog(graph.getLogFile());
+    this.log = log;
+  }
+
+  /** Returns the present state. This instance must not be used afterwards. */
+  public NinjaState reloadState() throws IOException {
+    return log.isCurrent() ? new NinjaState(graph, log) : new NinjaState(graph);
+  }
+
+  /** Returns whether {@code ninja} itself has run some edge last. */
+  public boolean hasLocalExecutions() {
+    return log.hasLocalExecutions();
   }
 
   /** Returns the absolute, normalized paths of {@code .ninja_log} and {@code .ninja_deps}. */

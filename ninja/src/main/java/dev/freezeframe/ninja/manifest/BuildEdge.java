@@ -40,6 +40,9 @@ public record BuildEdge(
 
   /** Returns this edge with more order-only inputs, such as those that its depfile has listed. */
   BuildEdge withDiscoveredInputs(List<String> discoveredInputs) {
+    if (discoveredInputs.isEmpty()) {
+      return this;
+    }
     List<String> allInputs = EdgePaths.concatenatePaths(orderOnlyInputs, discoveredInputs);
     return new BuildEdge(index, statement, outputs, inputs, allInputs, validations, dyndep);
   }

@@ -26,6 +26,7 @@ public final class BuildGraph {
   private final Set<String> directoryInputs;
   private final List<BuildEdge> edges = new ArrayList<>();
   private final Map<String, BuildEdge> producers = new HashMap<>();
+  private final Set<String> dyndepFiles = new LinkedHashSet<>();
 
   /** Most paths appear in many edges or depfiles, and are converted and stored once. */
   private final Map<String, String> unifiedPaths = new ConcurrentHashMap<>();
@@ -35,10 +36,13 @@ public final class BuildGraph {
     this.manifestPath = unifyPath(manifestName);
     this.logFile = buildDirectory.resolve(manifest.logDirectory()).resolve(".ninja_log");
     this.poolDepths = manifest.poolDepths();
-    this.defaultTargets = unifyPaths(manifest.defaultTargets());
     this.manifestFiles = manifest.files();
     this.directoryInputs = Set.copyOf(unifyPaths(List.copyOf(manifest.directoryInputs())));
     manifest.edges().forEach(this::addEdge);
+    this.defaultTargets =
+        manifest.defaultTargets().isEmpty()
+            ? listFinalOutputs()
+            : unifyPaths(manifest.defaultTargets());
   }
 
   /** {@code buildDirectory} must be a real path. */
@@ -56,7 +60,7 @@ public final class BuildGraph {
   }
 
   public List<String> listDyndepFiles() {
-    return edges.stream().flatMap(edge -> edge.dyndep().stream()).distinct().toList();
+    return List.copyOf(dyndepFiles);
   }
 
   /** Returns the file in which {@code ninja} records the commands that it has run. */
@@ -140,12 +144,16 @@ public final class BuildGraph {
     if (!requested.isEmpty()) {
       return requested.stream().map(target -> resolveTarget(target, findReader)).toList();
     }
-    if (!defaultTargets.isEmpty()) {
-      return defaultTargets;
+    return defaultTargets;
+  }
+
+  private List<String> listFinalOutputs() {
+    Set<String> consumed = HashSet.newHashSet(2 * edges.size());
+    List<String> outputs = new ArrayList<>();
+    for (BuildEdge edge : edges) {
+      consumed.addAll(edge.listPrerequisites());
+      outputs.addAll(edge.outputs());
     }
-    Set<String> consumed = new HashSet<>();
-    edges.forEach(edge -> consumed.addAll(edge.listPrerequisites()));
-    List<String> outputs = edges.stream().flatMap(edge -> edge.outputs().stream()).toList();
     List<String> unconsumed =
         outputs.stream().filter(output -> !consumed.contains(output)).toList();
     // If every output is consumed there is a cycle, which sorting the edges reports.
@@ -194,6 +202,7 @@ public final class BuildGraph {
     for (String output : outputs) {
       producers.merge(output, edge, (other, _) -> chooseProducer(output, other, edge));
     }
+    edge.dyndep().ifPresent(dyndepFiles::add);
     edges.add(edge);
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NinjaEdge {
   private final NinjaRule rule;
+  private final boolean isPhony;
   private final EdgePaths paths;
   private final Map<String, String> variables;
   private final FileScope scope;
@@ -27,6 +28,7 @@ public final class NinjaEdge {
       FileScope scope,
       ManifestLocation location) {
     this.rule = rule;
+    this.isPhony = rule.name().equals(NinjaRule.PHONY.name()) && rule.equals(NinjaRule.PHONY);
     this.paths = paths;
     // Ninja gives an edge without variables no scope of its own, so the file's then shadow the
     // rule's.
@@ -36,7 +38,7 @@ public final class NinjaEdge {
   }
 
   public boolean isPhony() {
-    return rule.equals(NinjaRule.PHONY);
+    return isPhony;
   }
 
   public EdgePaths getPaths() {
@@ -113,6 +115,8 @@ public final class NinjaEdge {
 
   private static String joinPaths(
       List<String> paths, String separator, UnaryOperator<String> quoting) {
-    return paths.stream().map(quoting).collect(Collectors.joining(separator));
+    return paths.size() == 1
+        ? quoting.apply(paths.getFirst())
+        : paths.stream().map(quoting).collect(Collectors.joining(separator));
   }
 }

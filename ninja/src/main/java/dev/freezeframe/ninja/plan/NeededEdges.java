@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.Substitute;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The edges that the targets need, and what becomes of the last result of each. */
 public final class NeededEdges {
@@ -50,7 +52,9 @@ public final class NeededEdges {
   private final Set<Observation> requiredVersions = new HashSet<>();
 
   private final List<BuildEdge> edges = new ArrayList<>();
-  private final Map<Integer, Verdict> verdictsByEdge = new HashMap<>();
+  private final List<BuildEdge> currentEdges = new ArrayList<>();
+  private final List<BuildEdge> outdatedEdges = new ArrayList<>();
+  private final @Nullable Verdict[] verdictsByEdge;
   private final Map<String, Boolean> existenceByPath = new HashMap<>();
 
   /** Paths whose consumers execute in every build, as they do with Ninja. */
@@ -72,11 +76,14 @@ public final class NeededEdges {
     this.recipes = recipes;
     this.isLocal = isLocal;
     this.rebuild = rebuild;
+    this.verdictsByEdge = new Verdict[graph.getEdges().size()];
     this.dyndepFiles = new DyndepFiles(graph);
     this.ancestries = new AncestryHashes(graph, history::findRecord);
     do {
       edges.clear();
-      verdictsByEdge.clear();
+      currentEdges.clear();
+      outdatedEdges.clear();
+      Arrays.fill(verdictsByEdge, null);
       alwaysDirtyPaths.clear();
       EdgeSorter sorter = new EdgeSorter(graph, this::discoverInputs, this::addEdge);
       for (List<String> pending = targets; !pending.isEmpty(); pending = listPossibleProducers()) {
@@ -92,7 +99,7 @@ public final class NeededEdges {
   }
 
   Verdict getVerdict(BuildEdge edge) {
-    return requireNonNull(verdictsByEdge.get(edge.index()));
+    return requireNonNull(verdictsByEdge[edge.index()]);
   }
 
   /** The manifest's generator and the edges that are left to {@code ninja} run on this machine. */
@@ -107,7 +114,17 @@ public final class NeededEdges {
 
   /** Returns the edges that may have to execute. */
   public List<BuildEdge> listOutdatedEdges() {
-    return edges.stream().filter(edge -> hasCommand(edge) && !isValid(edge)).toList();
+    return outdatedEdges;
+  }
+
+  /** Returns the edges with a command that are up to date, as are all of their ancestors. */
+  List<BuildEdge> listCurrentEdges() {
+    return currentEdges;
+  }
+
+  boolean hasDyndep() {
+    return !graph.listDyndepFiles().isEmpty()
+        && edges.stream().anyMatch(edge -> edge.dyndep().isPresent());
   }
 
   public String explainOutdatedEdge(BuildEdge edge) {
@@ -147,9 +164,10 @@ public final class NeededEdges {
   /** Returns whether the verdicts must be reached again. */
   private boolean addRequiredVersions() {
     Set<Observation> overwritten = new HashSet<>();
-    edges.stream()
-        .filter(edge -> hasCommand(edge) && isValid(edge))
-        .flatMap(edge -> findSubstitutes(edge).keySet().stream())
+    currentEdges.stream()
+        .map(this::findSubstitutes)
+        .filter(substitutes -> !substitutes.isEmpty())
+        .flatMap(substitutes -> substitutes.keySet().stream())
         .filter(recorded -> recorded.getType() != Observation.Type.ABSENT)
         .filter(recorded -> recorded.getType() != Observation.Type.DIRECTORY)
         .forEach(overwritten::add);
@@ -182,11 +200,10 @@ public final class NeededEdges {
 
   /** A dyndep file that is about to change could form a cycle, so the coordinator reads it. */
   private List<String> discoverInputs(BuildEdge edge) {
-    List<String> inputs = new ArrayList<>(listDepfileInputs(edge));
-    if (hasCurrentDyndep(edge)) {
-      inputs.addAll(dyndepFiles.listProducers(edge));
-    }
-    return inputs;
+    return hasCurrentDyndep(edge)
+        ? Stream.concat(listDepfileInputs(edge).stream(), dyndepFiles.listProducers(edge).stream())
+            .toList()
+        : listDepfileInputs(edge);
   }
 
   /**
@@ -211,13 +228,17 @@ public final class NeededEdges {
   }
 
   private void addEdge(BuildEdge edge) {
-    boolean hasValidAncestors = edge.listPrerequisites().stream().allMatch(this::isUpToDate);
+    boolean hasValidAncestors = areUpToDate(edge.inputs()) && areUpToDate(edge.orderOnlyInputs());
+    boolean hasCommand = hasCommand(edge);
     Verdict verdict =
-        hasCommand(edge)
+        hasCommand
             ? judgeResult(edge, hasValidAncestors)
             : offerResult(ObservationSet.getDefaultInstance(), hasValidAncestors);
     edges.add(edge);
-    verdictsByEdge.put(edge.index(), verdict);
+    verdictsByEdge[edge.index()] = verdict;
+    if (hasCommand) {
+      (verdict instanceof Verdict.Valid ? currentEdges : outdatedEdges).add(edge);
+    }
     if (edge.isPhony()) {
       checkSourcesExist(edge, edge.inputs());
     } else if (verdict instanceof Verdict.Dirty) {
@@ -225,7 +246,7 @@ public final class NeededEdges {
     } else if (verdict instanceof Verdict.Unconfirmed) {
       checkSourcesExist(edge, edge.inputs());
     }
-    if (hasValidAncestors) {
+    if (hasValidAncestors && edge.dyndep().isPresent()) {
       checkSourcesExist(edge, dyndepFiles.listOrdinaryInputs(edge));
     }
     alwaysDirtyPaths.addAll(listAlwaysDirtyOutputs(edge));
@@ -310,23 +331,30 @@ public final class NeededEdges {
         path, _ -> Files.exists(graph.getBuildDirectory().resolve(path)));
   }
 
-  private boolean isValid(BuildEdge edge) {
+  boolean isValid(BuildEdge edge) {
     return getVerdict(edge) instanceof Verdict.Valid;
   }
 
   private boolean hasCurrentDyndep(BuildEdge edge) {
-    return edge.dyndep().filter(this::isUpToDate).isPresent();
+    return edge.dyndep().isPresent() && isUpToDate(edge.dyndep().get());
+  }
+
+  private boolean areUpToDate(List<String> paths) {
+    for (String path : paths) {
+      if (!isUpToDate(path)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isUpToDate(String path) {
-    return graph.findProducer(path).map(this::isValid).orElse(true);
+    Optional<BuildEdge> producer = graph.findProducer(path);
+    return producer.isEmpty() || isValid(producer.get());
   }
 
   /** Returns whether {@code path} is a source or its producer is among the edges. */
   private boolean isNeeded(String path) {
-    return graph
-        .findProducer(path)
-        .map(edge -> verdictsByEdge.containsKey(edge.index()))
-        .orElse(true);
+    return graph.findProducer(path).map(edge -> verdictsByEdge[edge.index()] != null).orElse(true);
   }
 }

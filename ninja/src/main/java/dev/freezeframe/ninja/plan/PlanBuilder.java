@@ -25,8 +25,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Creates one task for each edge that the targets need, so that a restart can reach one that is up
- * to date.
+ * Creates one task for each edge that the targets need, other than the {@link OmittedEdges}.
  *
  * <p>A phony edge passes its dependencies on to its consumers. If it has many it becomes a task
  * without a command instead, so the plan stays proportional to the manifest. In a build with a
@@ -56,6 +55,7 @@ public final class PlanBuilder {
   private final FileDigests digests;
   private final BuildOptions options;
   private final boolean hasDyndep;
+  private final boolean omitsValidEdges;
   private final WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
   private final Map<Integer, Integer> tasksByEdge = new HashMap<>();
   private final Map<Integer, Prerequisites> inlinedByEdge = new HashMap<>();
@@ -66,14 +66,16 @@ public final class PlanBuilder {
       BuildHistory history,
       RecipeHashes recipes,
       FileDigests digests,
-      BuildOptions options) {
+      BuildOptions options,
+      boolean omitsValidEdges) {
     this.graph = graph;
     this.neededEdges = neededEdges;
     this.history = history;
     this.recipes = recipes;
     this.digests = digests;
     this.options = options;
-    this.hasDyndep = neededEdges.getEdges().stream().anyMatch(edge -> edge.dyndep().isPresent());
+    this.hasDyndep = neededEdges.hasDyndep();
+    this.omitsValidEdges = omitsValidEdges;
   }
 
   public WorkflowPlan.Builder buildPlan() {
@@ -100,7 +102,11 @@ public final class PlanBuilder {
     Consumer<String> addProducer =
         path -> graph.findProducer(path).ifPresent(producer -> relevant.set(producer.index()));
     for (BuildEdge edge : neededEdges.getEdges().reversed()) {
-      if (neededEdges.hasCommand(edge) || isDyndepAlias(edge) || relevant.get(edge.index())) {
+      if (omitsValidEdges && neededEdges.isValid(edge)) {
+        relevant.clear(edge.index());
+      } else if (neededEdges.hasCommand(edge)
+          || isDyndepAlias(edge)
+          || relevant.get(edge.index())) {
         relevant.set(edge.index());
         edge.listPrerequisites().forEach(addProducer);
       }
@@ -239,6 +245,8 @@ public final class PlanBuilder {
         FileEntry.Builder source = FileEntry.newBuilder().setPath(input);
         digests.findDigest(graph.getBuildDirectory().resolve(input)).ifPresent(source::setFile);
         sources.add(source.build());
+      } else if (omitsValidEdges && neededEdges.isValid(graph.findProducer(input).orElseThrow())) {
+        sources.add(FileEntry.newBuilder().setPath(input).build());
       }
     }
     return sources;

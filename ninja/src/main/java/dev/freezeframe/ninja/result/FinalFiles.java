@@ -5,12 +5,16 @@ import dev.freezeframe.action.Observations;
 import dev.freezeframe.ninja.local.NinjaState;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.scan.BuildView;
+import dev.freezeframe.ninja.state.BuildHistory;
+import dev.freezeframe.ninja.state.ChangedPaths;
+import dev.freezeframe.ninja.state.HistoryCheck;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +36,8 @@ public final class FinalFiles {
   /** The paths whose last writer has failed, or has not run as the manifest says. */
   private final Set<String> irregularPaths = new HashSet<>();
 
+  private final List<String> changedPaths = new ArrayList<>();
+
   /** Each of {@code results} must follow its dependencies. */
   public FinalFiles(
       BuildGraph graph,
@@ -43,11 +49,11 @@ public final class FinalFiles {
     this.submitted = submitted;
     this.roots = new ChangedView(submitted.roots());
     this.view = new BuildView(roots, submitted.host());
-    sourceOverrides.forEach(source -> roots.applyChange(makeAbsolute(source)));
+    sourceOverrides.forEach(source -> applyChange(makeAbsolute(source)));
     // The publication creates these, which changes the listing of their directory.
     for (Path log : NinjaState.listLogFiles(graph)) {
       if (roots.covers(log.toString()) && roots.findEntry(log.toString()).isEmpty()) {
-        roots.applyChange(
+        applyChange(
             FileEntry.newBuilder()
                 .setPath(log.toString())
                 .setFile(Digest.getDefaultInstance())
@@ -56,7 +62,7 @@ public final class FinalFiles {
     }
     for (StagedResult staged : results) {
       for (FileEntry output : listOutputs(staged)) {
-        roots.applyChange(output);
+        applyChange(output);
         writtenVersions.add(
             Observations.observePath(roots, output.getPath(), Observation.Kind.ENTRY));
         if (staged.findIrregularity().isPresent()) {
@@ -66,6 +72,14 @@ public final class FinalFiles {
         }
       }
     }
+  }
+
+  /** Compares {@code history} with these files. */
+  HistoryCheck checkHistory(BuildHistory history, RunBaseline baseline) {
+    return baseline
+        .check()
+        .map(check -> check.repeatCheck(roots, new ChangedPaths(changedPaths)))
+        .orElseGet(() -> new HistoryCheck(history, roots));
   }
 
   BuildView getSubmittedView() {
@@ -91,6 +105,11 @@ public final class FinalFiles {
 
   boolean isIrregular(String path) {
     return irregularPaths.contains(path);
+  }
+
+  private void applyChange(FileEntry change) {
+    roots.applyChange(change);
+    changedPaths.add(change.getPath());
   }
 
   private FileEntry makeAbsolute(FileEntry entry) {

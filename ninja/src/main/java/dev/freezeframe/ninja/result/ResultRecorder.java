@@ -20,6 +20,7 @@ import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.ObservationTable;
 import dev.freezeframe.protocol.Substitute;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Turns the results of a run into the records that the next build checks. Thread-safe.
@@ -60,17 +62,19 @@ public final class ResultRecorder {
   private final BuildHistory history;
   private final RunPublication publication;
   private final FinalFiles files;
+  private final List<BuildEdge> omittedEdges;
 
   private final HistoryCheck check;
   private final Map<Observation, Boolean> changesByObservation = new ConcurrentHashMap<>();
   private final Map<String, List<Observation>> declaredObservations = new ConcurrentHashMap<>();
 
-  public ResultRecorder(RunPublication publication, FinalFiles files) {
+  public ResultRecorder(RunPublication publication, FinalFiles files, RunBaseline baseline) {
     this.publication = publication;
+    this.omittedEdges = baseline.omittedEdges();
     this.graph = publication.getContext().graph();
     this.history = publication.getContext().history();
     this.files = files;
-    this.check = new HistoryCheck(history, files.getView().roots());
+    this.check = files.checkHistory(history, baseline);
   }
 
   /** Returns the records that are new or have changed, by edge name. */
@@ -84,14 +88,23 @@ public final class ResultRecorder {
               BuildEdge edge = graph.findProducer(name).orElseThrow();
               try {
                 (staged.result().getSkipped()
-                        ? refreshRecord(edge, staged.result())
+                        ? refreshRecord(edge, staged.result().getObservations()::equals)
                         : Optional.of(recordExecution(edge, staged)))
                     .ifPresent(record -> records.put(name, record));
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
             });
-
+    omittedEdges.parallelStream()
+        .forEach(
+            edge -> {
+              try {
+                refreshRecord(edge, _ -> true)
+                    .ifPresent(record -> records.put(edge.getName(), record));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
     addAncestryHashes(records);
     return records;
   }
@@ -214,13 +227,13 @@ public final class ResultRecorder {
   }
 
   /** The outputs of other tasks can change the answers of a result that has been reused. */
-  private Optional<BuildHistory.NewRecord> refreshRecord(BuildEdge edge, EdgeResult result)
-      throws IOException {
+  private Optional<BuildHistory.NewRecord> refreshRecord(
+      BuildEdge edge, Predicate<ObservationSet> wasReused) throws IOException {
     Optional<EdgeRecord> record =
         history
             .findRecord(edge.getName())
             .filter(EdgeRecord::hasObservations)
-            .filter(found -> found.getObservations().equals(result.getObservations()));
+            .filter(found -> wasReused.test(found.getObservations()));
     if (record.isEmpty()
         || (record.get().getSubstitutesCount() == 0
             && check.listDifferences(record.get()).isEmpty())) {

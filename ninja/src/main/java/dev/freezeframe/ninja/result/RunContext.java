@@ -29,6 +29,7 @@ import java.util.Optional;
  * @param dyndepFiles as the run has left them
  * @param submitted the source and build directories at the submission
  * @param isGraphOfRun false if the manifest of a detached or interrupted run has changed since
+ * @param omitsEdges the edges that were up to date have no results
  * @param selection if present, only these outputs have been downloaded
  */
 public record RunContext(
@@ -39,6 +40,7 @@ public record RunContext(
     FileView submitted,
     PublishedVersions published,
     boolean isGraphOfRun,
+    boolean omitsEdges,
     Optional<OutputGlobs> selection) {
 
   /** Returns whether {@code submitted} has the present files of the manifest. */

@@ -33,6 +33,7 @@ public final class RunPublication {
   public RunPublication(
       RunContext context,
       Path stateDirectory,
+      NinjaState ninja,
       OutputPublisher publisher,
       List<StagedResult> runResults,
       List<FileEntry> sourceOverrides)
@@ -40,7 +41,7 @@ public final class RunPublication {
     this.context = context;
     this.publisher = publisher;
     this.sourceOverrides = sourceOverrides;
-    this.ninja = new NinjaState(context.graph());
+    this.ninja = ninja;
     this.debugResults = new DebugResults(context, stateDirectory);
     this.results = debugResults.markResults(runResults, sourceOverrides);
     this.statefulEdges = new StatefulEdges(context, ninja, results, sourceOverrides);
@@ -110,7 +111,7 @@ public final class RunPublication {
     directoryTimes.restoreTimes();
 
     // A task may have replaced the log, and the times of the outputs are new.
-    NinjaState current = new NinjaState(context.graph());
+    NinjaState current = ninja.reloadState();
     current.invalidateEdges(changedEdges);
     if (context.isGraphOfRun() && !isPartial()) {
       current.recordExecutions(listExecutions(), TimeUnit.MILLISECONDS.toNanos(submissionTimeMs));

@@ -9,6 +9,8 @@ import dev.freezeframe.action.ScratchPaths;
 import dev.freezeframe.ninja.local.LocalEdges;
 import dev.freezeframe.ninja.local.NinjaState;
 import dev.freezeframe.ninja.manifest.BuildEdge;
+import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.manifest.EdgeSorter;
 import dev.freezeframe.ninja.plan.ScratchGlobs;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
@@ -313,6 +315,21 @@ public final class StatefulEdges {
         return false;
       }
       changedTasks.set(result.getTask(), hasChangedAncestor || result.getOutputsCount() > 0);
+    }
+    return !context.omitsEdges() || areOmittedAncestorsUpToDate(execution.getEdge());
+  }
+
+  private boolean areOmittedAncestorsUpToDate(BuildEdge edge) throws IOException {
+    Set<String> taskNames = new HashSet<>();
+    results.forEach(staged -> taskNames.add(staged.result().getTaskName()));
+    BuildGraph graph = context.graph();
+    for (BuildEdge ancestor : EdgeSorter.sortEdges(graph, List.of(edge.getName()))) {
+      if (!ancestor.isPhony()
+          && !graph.isManifestProducer(ancestor)
+          && !taskNames.contains(ancestor.getName())
+          && !ninja.isUpToDate(ancestor)) {
+        return false;
+      }
     }
     return true;
   }

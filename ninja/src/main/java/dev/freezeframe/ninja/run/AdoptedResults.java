@@ -35,16 +35,19 @@ final class AdoptedResults {
   private final NinjaState ninja;
   private final Map<String, ObservedPath> observedPaths = new HashMap<>();
 
-  AdoptedResults(BuildGraph graph, LocalFileView localFiles, RecipeHashes recipes)
-      throws IOException {
+  AdoptedResults(
+      BuildGraph graph, LocalFileView localFiles, RecipeHashes recipes, NinjaState ninja) {
     this.graph = graph;
     this.localFiles = localFiles;
     this.recipes = recipes;
-    this.ninja = new NinjaState(graph);
+    this.ninja = ninja;
   }
 
   /** Returns whether it has changed {@code history}. */
   boolean adoptResults(BuildHistory history) throws IOException {
+    if (!ninja.hasLocalExecutions()) {
+      return false;
+    }
     Map<String, BuildHistory.NewRecord> records = new HashMap<>();
     for (BuildEdge edge : graph.getEdges()) {
       EdgeRecord earlier =

@@ -11,6 +11,7 @@ import dev.freezeframe.ninja.result.DebugResults;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
 import dev.freezeframe.ninja.state.BuildSummaries;
 import dev.freezeframe.ninja.state.StateDirectory;
+import dev.freezeframe.protocol.BuildSummary;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,19 +58,18 @@ public final class BuildLoader implements Closeable {
       DebugResults.deleteOutputs(stateDirectory.getPath());
     }
     String summaryKey = options.createSummaryKey(buildDirectory, manifestName);
+    BuildSummary summary = stateDirectory.readSummary();
     BuildSummaries.Verdict verdict =
         options.alwaysNeedsRun()
             ? BuildSummaries.Verdict.UNKNOWN
             : BuildSummaries.checkSummary(
-                stateDirectory.readSummary(),
-                summaryKey,
-                WorkspaceScanner.listExcludedPaths(stateDirectory, options));
+                summary, summaryKey, WorkspaceScanner.listExcludedPaths(stateDirectory, options));
     if (verdict == BuildSummaries.Verdict.UP_TO_DATE) {
       return Optional.empty();
     }
     boolean expectsRun = options.alwaysNeedsRun() || verdict == BuildSummaries.Verdict.CHANGED;
     BackgroundTask.Computation<RunPlanner> createPlanner =
-        () -> new RunPlanner(stateDirectory, options, summaryKey, startTime, expectsRun);
+        () -> new RunPlanner(stateDirectory, options, summaryKey, summary, startTime, expectsRun);
     BackgroundTask<RunPlanner> early = new BackgroundTask<>("history-check", createPlanner);
     ManifestRegenerator.Result loaded =
         ManifestRegenerator.loadCurrentGraph(

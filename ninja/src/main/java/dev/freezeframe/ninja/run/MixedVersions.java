@@ -11,6 +11,7 @@ import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.ObservationSubset;
 import dev.freezeframe.protocol.ToolchainSurvey;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -53,13 +55,14 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
    */
   static MixedVersions findMixedVersions(
       List<StagedResult> results,
+      List<String> omittedEdges,
       BuildHistory history,
       FileView roots,
       FileView localFiles,
       Set<String> pinnedNames,
       ToolchainClient client)
       throws IOException {
-    List<Observation> observations = listHostEntries(results, history, roots);
+    List<Observation> observations = listHostEntries(results, omittedEdges, history, roots);
     Map<String, List<Observation>> byPath = groupObservations(observations, Observation::getPath);
     byPath.values().removeIf(answers -> !hasSeveralVersions(answers));
     Map<String, List<Observation>> byProgram =
@@ -112,7 +115,8 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
         }
       }
     }
-    return new MixedVersions(names, explainReaders(results, history, namesByRejected));
+    return new MixedVersions(
+        names, explainReaders(results, omittedEdges, history, namesByRejected));
   }
 
   /**
@@ -138,15 +142,20 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
 
   /** Returns the distinct known answers about host paths other than directories. */
   private static List<Observation> listHostEntries(
-      List<StagedResult> results, BuildHistory history, FileView roots) {
+      List<StagedResult> results, List<String> omittedEdges, BuildHistory history, FileView roots) {
     Set<Observation> observations = new HashSet<>();
-    List<String> skippedEdges = new ArrayList<>();
+    List<String> skippedEdges = new ArrayList<>(omittedEdges);
     for (StagedResult staged : results) {
       observations.addAll(staged.knownReads());
       findSkippedRecord(staged, history)
           .ifPresent(_ -> skippedEdges.add(staged.result().getTaskName()));
     }
-    observations.addAll(history.collectObservations(skippedEdges));
+    for (ObservationSubset subset : history.collectSubsets(skippedEdges)) {
+      observations.addAll(
+          history.listObservations(subset).parallelStream()
+              .filter(observation -> isHostEntry(observation, roots))
+              .toList());
+    }
 
     return observations.stream().filter(observation -> isHostEntry(observation, roots)).toList();
   }
@@ -214,25 +223,33 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
   }
 
   private static Map<String, String> explainReaders(
-      List<StagedResult> results, BuildHistory history, Map<Observation, String> namesByRejected) {
+      List<StagedResult> results,
+      List<String> omittedEdges,
+      BuildHistory history,
+      Map<Observation, String> namesByRejected) {
     Map<String, String> reasonsByTask = new HashMap<>();
     if (namesByRejected.isEmpty()) {
       return reasonsByTask;
     }
+    BiConsumer<String, List<Observation>> addReason =
+        (task, reads) ->
+            reads.stream()
+                .filter(namesByRejected::containsKey)
+                .findFirst()
+                .map(namesByRejected::get)
+                .ifPresent(
+                    name ->
+                        reasonsByTask.put(
+                            task, "another edge has used another version of " + name));
     for (StagedResult staged : results) {
-      List<Observation> reads =
+      addReason.accept(
+          staged.result().getTaskName(),
           findSkippedRecord(staged, history)
               .map(history::listObservations)
-              .orElse(staged.knownReads());
-      reads.stream()
-          .filter(namesByRejected::containsKey)
-          .findFirst()
-          .map(namesByRejected::get)
-          .ifPresent(
-              name ->
-                  reasonsByTask.put(
-                      staged.result().getTaskName(),
-                      "another edge has used another version of " + name));
+              .orElse(staged.knownReads()));
+    }
+    for (String edge : omittedEdges) {
+      addReason.accept(edge, history.listObservations(history.findRecord(edge).orElseThrow()));
     }
     return reasonsByTask;
   }

@@ -25,6 +25,7 @@ import dev.freezeframe.ninja.result.FinalFiles;
 import dev.freezeframe.ninja.result.HostDigestPrefetcher;
 import dev.freezeframe.ninja.result.OutputPublisher;
 import dev.freezeframe.ninja.result.ResultRecorder;
+import dev.freezeframe.ninja.result.RunBaseline;
 import dev.freezeframe.ninja.result.RunContext;
 import dev.freezeframe.ninja.result.RunPublication;
 import dev.freezeframe.ninja.result.StagedResult;
@@ -56,6 +57,9 @@ import java.util.function.Consumer;
 
 /** Downloads the results of one submitted run, checks them, and publishes and records them. */
 final class RunCollector {
+  /** What a publication needs and can be read during the run. */
+  private record LocalRecords(PublishedVersions published, NinjaState ninja) {}
+
   private final BuildGraph graph;
   private final SubmissionState state;
   private final StateDirectory stateDirectory;
@@ -67,6 +71,7 @@ final class RunCollector {
   private final Optional<LocalPlan> localPlan;
   private final Optional<OutputGlobs> selection;
   private final BuildConsole console;
+  private final RunBaseline baseline;
 
   /**
    * @param planning is empty if an earlier command has submitted the run
@@ -90,6 +95,7 @@ final class RunCollector {
     this.localPlan = planning.map(NinjaBuild.Planning::localPlan);
     this.selection = selection;
     this.console = console;
+    this.baseline = planner.map(RunPlanner::getBaseline).orElse(RunBaseline.UNKNOWN);
   }
 
   /** Waits for the run, and then writes the outputs of the tasks that have ended. */
@@ -97,7 +103,10 @@ final class RunCollector {
       FreezeframeClient client, String run, RunFollower follower, boolean isAdoptedRun)
       throws IOException, InterruptedException {
     TreeView submittedFiles = state.createSubmittedView();
-    var _ = CompletableFuture.runAsync(() -> preloadHistory(submittedFiles));
+    if (baseline.check().isEmpty()) {
+      var _ = CompletableFuture.runAsync(() -> preloadHistory(submittedFiles));
+    }
+    BackgroundTask<LocalRecords> localRecords = startReadingRecords(run);
     HostDigestPrefetcher hostDigests = new HostDigestPrefetcher(submittedFiles, digests);
     ResultDownloader downloader = createDownloader(client, run, hostDigests::startPrefetch);
 
@@ -121,7 +130,9 @@ final class RunCollector {
         submission.getWorkspace().getScratchGlobsCount() == 0
             ? TestReport.EMPTY
             : TestReport.readLogs(client, status, downloader.listResults(), graph);
-    RunPublication publication = createPublication(client, run, downloader, mixed, submittedFiles);
+    RunPublication publication =
+        createPublication(
+            client, run, downloader, mixed, submittedFiles, localRecords.awaitValue());
     StatefulEdges stateful = publication.getStatefulEdges();
     // An edge whose file was left out runs again, and must then find its other files unchanged.
     if (stateful.discardsRun()
@@ -173,7 +184,9 @@ final class RunCollector {
     }
     TreeView submittedFiles = state.createSubmittedView();
     MixedVersions mixed = findMixedVersions(client, downloader.listResults(), submittedFiles);
-    RunPublication publication = createPublication(client, run, downloader, mixed, submittedFiles);
+    RunPublication publication =
+        createPublication(
+            client, run, downloader, mixed, submittedFiles, startReadingRecords(run).awaitValue());
     if (publication.getStatefulEdges().discardsRun()) {
       publication.getStatefulEdges().saveLocalEdges();
     } else if (!publication.getPublisher().hasConflicts()) {
@@ -263,12 +276,23 @@ final class RunCollector {
     history.decodeSelections();
   }
 
+  private BackgroundTask<LocalRecords> startReadingRecords(String run) {
+    return new BackgroundTask<>(
+        "record-reader",
+        () ->
+            new LocalRecords(
+                new PublishedVersions(
+                    stateDirectory.getPath(), run + " " + submission.getSubmissionTimeMs()),
+                planner.isPresent() ? planner.get().getNinjaState(graph) : new NinjaState(graph)));
+  }
+
   private RunPublication createPublication(
       FreezeframeClient client,
       String run,
       ResultDownloader downloader,
       MixedVersions mixed,
-      TreeView submittedFiles)
+      TreeView submittedFiles,
+      LocalRecords records)
       throws IOException {
     // The state of version 1 lacks the listings, and has only the digests of the submitted files.
     FileView view =
@@ -276,9 +300,7 @@ final class RunCollector {
             ? submittedFiles
             : new LocalFileView(
                 file -> digests.findDigest(file.path()).orElse(Digest.getDefaultInstance()));
-    PublishedVersions published =
-        new PublishedVersions(
-            stateDirectory.getPath(), run + " " + submission.getSubmissionTimeMs());
+    PublishedVersions published = records.published();
     OutputPublisher publisher =
         new OutputPublisher(
             submission.getWorkspace(),
@@ -304,8 +326,10 @@ final class RunCollector {
             view,
             published,
             isGraphOfRun,
+            submission.getWorkspace().getOmittedEdgeCount() > 0,
             selection),
         stateDirectory.getPath(),
+        records.ninja().reloadState(),
         publisher,
         results,
         downloader.getSourceOverrides());
@@ -325,6 +349,7 @@ final class RunCollector {
     Optional<BuildOptions> options = planner.map(RunPlanner::getOptions);
     return MixedVersions.findMixedVersions(
         results,
+        baseline.listOmittedNames(),
         history,
         submittedFiles,
         new LocalFileView(digests::getCurrentDigest),
@@ -402,6 +427,6 @@ final class RunCollector {
             new BuildView(submittedFiles, new LocalFileView(digests)),
             publication.getSourceOverrides(),
             publication.getResults());
-    history.updateRecords(new ResultRecorder(publication, files).createRecords(), graph);
+    history.updateRecords(new ResultRecorder(publication, files, baseline).createRecords(), graph);
   }
 }

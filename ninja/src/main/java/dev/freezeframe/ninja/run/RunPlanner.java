@@ -6,12 +6,15 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.toolchain.ToolchainPlanner;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.local.LocalPlan;
+import dev.freezeframe.ninja.local.NinjaState;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.NeededEdges;
+import dev.freezeframe.ninja.plan.OmittedEdges;
 import dev.freezeframe.ninja.plan.PlanBuilder;
 import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.plan.ScratchGlobs;
+import dev.freezeframe.ninja.result.RunBaseline;
 import dev.freezeframe.ninja.scan.BuildView;
 import dev.freezeframe.ninja.scan.SourceRoots;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
@@ -38,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a build directory needs a run, and describes that run. Not thread-safe. */
 final class RunPlanner {
@@ -45,6 +49,7 @@ final class RunPlanner {
   private final StateDirectory stateDirectory;
   private final BuildOptions options;
   private final String summaryKey;
+  private final BuildSummary earlierSummary;
   private final Instant manifestLoadTime;
   private final BuildState state;
   private final BuildHistory history;
@@ -56,6 +61,9 @@ final class RunPlanner {
   /** Reads only the observed paths, which is enough to find that there is nothing to do. */
   private final Optional<HistoryCheck> localCheck;
 
+  private @Nullable NinjaState ninja;
+  private RunBaseline baseline = RunBaseline.UNKNOWN;
+
   /**
    * Needs no manifest, so it can run while that is parsed. A local command invalidates it.
    *
@@ -66,12 +74,14 @@ final class RunPlanner {
       StateDirectory stateDirectory,
       BuildOptions options,
       String summaryKey,
+      BuildSummary earlierSummary,
       Instant manifestLoadTime,
       boolean expectsRun)
       throws IOException {
     this.stateDirectory = stateDirectory;
     this.options = options;
     this.summaryKey = summaryKey;
+    this.earlierSummary = earlierSummary;
     this.manifestLoadTime = manifestLoadTime;
     this.state = stateDirectory.readState();
     this.digests = FileDigests.forNewRun(state);
@@ -112,9 +122,23 @@ final class RunPlanner {
     return digests;
   }
 
+  /** Returns the state as the first call has found it. */
+  synchronized NinjaState getNinjaState(BuildGraph graph) throws IOException {
+    if (ninja == null) {
+      ninja = new NinjaState(graph);
+    }
+    return ninja;
+  }
+
+  /** Describes the last run that {@link #planRun} has returned. */
+  RunBaseline getBaseline() {
+    return baseline;
+  }
+
   /** Returns the edges that the targets need, each after its ancestors. */
   List<BuildEdge> listNeededEdges(BuildGraph graph) throws IOException, InterruptedException {
     List<String> targets = resolveTargets(graph, loadTests(graph));
+    hashRecipes(graph);
     return selectEdges(
             graph, targets, HistoryCheck.assumeNoDifferences(history), _ -> true, _ -> false)
         .getEdges();
@@ -128,6 +152,7 @@ final class RunPlanner {
       Consumer<String> printLine)
       throws IOException, InterruptedException {
     boolean hasAdopted = adoptResults(graph);
+    hashRecipes(graph);
     Optional<TestSuite> tests = loadTests(graph);
     List<String> targets = resolveTargets(graph, tests);
     if (localCheck.isPresent()
@@ -140,16 +165,11 @@ final class RunPlanner {
       return Optional.empty();
     }
     SourceRoots roots = SourceRoots.selectRoots(graph, options.sourceDirectories());
-    hashRecipes(graph);
     WorkspaceScanner.Scan scan = scanner.scanRoots(roots, graph);
     BuildView view = new BuildView(new TreeView(scan.roots(), scan.blobs()), localFiles);
+    HistoryCheck check = checkHistory(view, findClient);
     NeededEdges edges =
-        selectEdges(
-            graph,
-            targets,
-            checkHistory(view, findClient),
-            view::isHostPath,
-            localPlan::containsEdge);
+        selectEdges(graph, targets, check, view::isHostPath, localPlan::containsEdge);
     List<BuildEdge> outdatedEdges = edges.listOutdatedEdges();
     if (tests.isEmpty()
         && outdatedEdges.isEmpty()
@@ -169,8 +189,16 @@ final class RunPlanner {
     scan.checkInputs(outdatedEdges, graph.getBuildDirectory());
     scan.filter().describeOmissions().forEach(printLine);
     outdatedEdges.forEach(edge -> checkOutputInsideRoots(edge, view));
+    List<BuildEdge> omittedEdges = OmittedEdges.selectEdges(edges, options);
+    baseline = new RunBaseline(omittedEdges, Optional.of(check));
+    if (!omittedEdges.isEmpty() && !options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
+      printLine.accept(
+          "Omitting %d edges that are up to date, which a restart can reach only with --all-edges"
+              .formatted(omittedEdges.size()));
+    }
     BuildWorkspace workspace =
         BuildWorkspace.newBuilder()
+            .setOmittedEdgeCount(omittedEdges.size())
             .setBuildDirectory(graph.getBuildDirectory().toString())
             .addAllRoots(scan.roots())
             .addAllManifestInputs(
@@ -182,7 +210,8 @@ final class RunPlanner {
             .setHasWaitingClient(!options.modes().contains(BuildOptions.Mode.DETACHED))
             .addAllScratchGlobs(ScratchGlobs.listGlobs(tests.isPresent()))
             .build();
-    PlanBuilder builder = new PlanBuilder(graph, edges, history, recipes, digests, options);
+    PlanBuilder builder =
+        new PlanBuilder(graph, edges, history, recipes, digests, options, !omittedEdges.isEmpty());
     return Optional.of(
         new PlannedRun(
             workspace,
@@ -201,7 +230,7 @@ final class RunPlanner {
     try {
       if (builder.observeManifest(stateDirectory, manifestLoadTime)
           && builder.observeTargets(options.targets(), recipes)) {
-        return Optional.of(builder.buildSummary(summaryKey));
+        return Optional.of(builder.buildSummary(summaryKey, earlierSummary));
       }
     } catch (IOException | InvalidWorkflowException _) {
       // The next build reports a failure that persists.
@@ -243,7 +272,8 @@ final class RunPlanner {
     if (options.rebuild()
         || !System.getenv().entrySet().containsAll(options.environment().entrySet())
         || !options.labels().isEmpty()
-        || !new AdoptedResults(graph, localFiles, recipes).adoptResults(history)) {
+        || !new AdoptedResults(graph, localFiles, recipes, getNinjaState(graph))
+            .adoptResults(history)) {
       return false;
     }
     if (!options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
@@ -275,7 +305,6 @@ final class RunPlanner {
       HistoryCheck check,
       Predicate<String> isHostPath,
       Predicate<BuildEdge> isLocal) {
-    hashRecipes(graph);
     return new NeededEdges(
         graph, history, check, isHostPath, recipes, isLocal, options.rebuild(), targets);
   }
@@ -290,6 +319,7 @@ final class RunPlanner {
           plan.getSettingsBuilder()
               .setName(workspace.getBuildDirectory())
               .setWorkspace(workspace)
+              .addAllOmittedObservations(history.collectSubsets(baseline.listOmittedNames()))
               .setOrdersUnobservedReads(true)
               .setMergesDyndepDependencies(true)
               .setOrdersDirectoryWrites(true)

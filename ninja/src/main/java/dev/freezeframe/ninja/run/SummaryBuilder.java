@@ -8,12 +8,13 @@ import dev.freezeframe.ninja.manifest.BuildGraph;
 import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.plan.RecipeHashes;
 import dev.freezeframe.ninja.state.BuildHistory;
-import dev.freezeframe.ninja.state.BuildSummaries;
 import dev.freezeframe.ninja.state.FileDigests;
 import dev.freezeframe.ninja.state.HistoryCheck;
 import dev.freezeframe.ninja.state.StateDirectory;
+import dev.freezeframe.ninja.state.SummaryWriter;
 import dev.freezeframe.protocol.BuildSummary;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.ObservationSubset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,6 +32,7 @@ final class SummaryBuilder {
   private final FileDigests digests;
   private final LocalFileView localFiles;
   private final List<Observation> observations = new ArrayList<>();
+  private final List<ObservationSubset> subsets = new ArrayList<>();
 
   SummaryBuilder(BuildGraph graph, BuildHistory history, FileDigests digests) {
     this.graph = graph;
@@ -110,12 +112,14 @@ final class SummaryBuilder {
             .forEach(recorded -> observations.add(substitutes.getOrDefault(recorded, recorded)));
       }
     }
-    observations.addAll(history.collectObservations(namesWithoutSubstitutes));
+    subsets.addAll(history.collectSubsets(namesWithoutSubstitutes));
     return true;
   }
 
-  BuildSummary buildSummary(String commandKey) {
-    return BuildSummaries.createSummary(commandKey, observations, digests);
+  /** Takes the parts that have not changed from {@code earlier}. */
+  BuildSummary buildSummary(String commandKey, BuildSummary earlier) {
+    return new SummaryWriter(history, digests, earlier)
+        .createSummary(commandKey, observations, subsets);
   }
 
   /** Observes and returns each link on the way to {@code path}, and last its real path. */

@@ -37,6 +37,13 @@ import java.util.function.Function;
  */
 final class RootScanner {
   private static final int MAX_INLINE_DIRECTORY_BYTES = 32 << 10;
+
+  /** An edit uploads the listing of each directory above it again, with all that it contains. */
+  private static final int MAX_TOTAL_INLINE_BYTES = 256 << 10;
+
+  /** A smaller directory does not justify a blob. */
+  private static final int MIN_SEPARATE_DIRECTORY_BYTES = 2 << 10;
+
   private static final String STATE_DIRECTORY_NAME = ".freezeframe-ninja";
   private static final int DEFAULT_UMASK = 0022;
   private static final int GROUP_WRITE_BIT = 0020;
@@ -169,13 +176,25 @@ final class RootScanner {
   }
 
   private ByteString serializeDirectory(List<Node> children) {
-    return Directory.newBuilder()
-        .addAllEntries(
-            mapInParallel(
-                children,
-                child -> describeNode(child).map(entry -> finishEntry(entry, child.name()))))
-        .build()
-        .toByteString();
+    List<FileEntry> entries =
+        mapInParallel(
+            children, child -> describeNode(child).map(entry -> finishEntry(entry, child.name())));
+    long inlineBytes = 0;
+    for (FileEntry entry : entries) {
+      inlineBytes += entry.getInlineContent().size();
+    }
+    if (inlineBytes > MAX_TOTAL_INLINE_BYTES) {
+      entries.replaceAll(this::separateDirectory);
+    }
+    return Directory.newBuilder().addAllEntries(entries).build().toByteString();
+  }
+
+  private FileEntry separateDirectory(FileEntry entry) {
+    if (entry.getInlineContent().size() < MIN_SEPARATE_DIRECTORY_BYTES) {
+      return entry;
+    }
+    blobs.addSource(entry.getDirectory(), (_, output) -> entry.getInlineContent().writeTo(output));
+    return finishEntry(entry.toBuilder().clearInlineContent(), entry.getPath());
   }
 
   private Optional<FileEntry.Builder> describeNode(Node node) {

@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.EdgeRecord;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
+import dev.freezeframe.protocol.ObservationSubset;
 import dev.freezeframe.protocol.TableUsage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +31,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 
 /**
  * The last result of each edge. Observations are kept in immutable tables, so that a build uploads
@@ -87,23 +87,28 @@ public final class BuildHistory {
     return Arrays.stream(table.listIndexes(record)).mapToObj(table::getObservation).toList();
   }
 
-  /**
-   * Returns the observations of {@code edgeNames}, which are distinct and have records with
-   * observations.
-   */
-  public List<Observation> collectObservations(List<String> edgeNames) {
-    List<Observation> observations = new ArrayList<>();
-    edgeNames.stream()
-        .collect(Collectors.groupingBy(name -> getTableDigest(requireNonNull(records.get(name)))))
-        .forEach(
-            (table, names) -> {
-              BitSet indexes =
-                  names.size() == getUsage(table).getRecordCount()
-                      ? getUsedIndexes(table)
-                      : collectIndexes(table, names);
-              indexes.stream().mapToObj(getTable(table)::getObservation).forEach(observations::add);
-            });
-    return observations;
+  /** {@code edgeNames} are distinct and have records with observations. */
+  public List<ObservationSubset> collectSubsets(List<String> edgeNames) {
+    Map<Digest, BitSet> indexesByTable = new HashMap<>();
+    for (String name : edgeNames) {
+      EdgeRecord record = requireNonNull(records.get(name));
+      Digest table = getTableDigest(record);
+      getTable(table).addIndexes(record, indexesByTable.computeIfAbsent(table, _ -> new BitSet()));
+    }
+    return indexesByTable.entrySet().stream()
+        .map(
+            entry ->
+                ObservationSubset.newBuilder()
+                    .setTable(entry.getKey())
+                    .setIndexes(ByteString.copyFrom(entry.getValue().toByteArray()))
+                    .build())
+        .toList();
+  }
+
+  public List<Observation> listObservations(ObservationSubset subset) {
+    return BitSet.valueOf(subset.getIndexes().asReadOnlyByteBuffer()).stream()
+        .mapToObj(getTable(subset.getTable())::getObservation)
+        .toList();
   }
 
   /**
@@ -179,11 +184,9 @@ public final class BuildHistory {
 
   /** Returns the records as a serialized {@link BuildState}. */
   public ByteString serializeState() {
-    return BuildState.newBuilder()
-        .putAllEdges(records)
-        .addAllTables(usages.values())
-        .build()
-        .toByteString();
+    return StateCodec.serializeItems(
+            records.entrySet(), (state, entry) -> state.putEdges(entry.getKey(), entry.getValue()))
+        .concat(BuildState.newBuilder().addAllTables(usages.values()).build().toByteString());
   }
 
   /**
@@ -241,9 +244,7 @@ public final class BuildHistory {
   private BitSet collectIndexes(Digest table, List<String> edgeNames) {
     BitSet indexes = new BitSet();
     for (String name : edgeNames) {
-      for (int index : getTable(table).listIndexes(requireNonNull(records.get(name)))) {
-        indexes.set(index);
-      }
+      getTable(table).addIndexes(requireNonNull(records.get(name)), indexes);
     }
     return indexes;
   }

@@ -9,7 +9,6 @@ import dev.freezeframe.action.Observations;
 import dev.freezeframe.action.UnknownAnswerException;
 import dev.freezeframe.protocol.BuildSummary;
 import dev.freezeframe.protocol.HashedFile;
-import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.SummaryPart;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,11 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Gatherers;
 
 /**
- * Stores and checks the summary of the last build. It treats the whole build as one action, so that
- * finding nothing to do takes neither the manifest nor the records of the edges.
+ * Checks the summary of the last build. It treats the whole build as one action, so that finding
+ * nothing to do takes neither the manifest nor the records of the edges.
  */
 public final class BuildSummaries {
   /** What a summary says about a command. */
@@ -33,24 +31,13 @@ public final class BuildSummaries {
     CHANGED
   }
 
-  private static final int FORMAT_VERSION = 2;
-  private static final int OBSERVATIONS_PER_PART = 256;
+  static final int FORMAT_VERSION = 2;
+  static final int OBSERVATIONS_PER_PART = 256;
 
   /** Hashing this much takes less time than replacing the summary. */
   private static final long MAX_HASHED_BYTES = 1 << 20;
 
   private BuildSummaries() {}
-
-  public static BuildSummary createSummary(
-      String commandKey, List<Observation> observations, FileDigests digests) {
-    List<List<Observation>> parts =
-        observations.stream().gather(Gatherers.windowFixed(OBSERVATIONS_PER_PART)).toList();
-    return BuildSummary.newBuilder()
-        .setCommandKey(commandKey)
-        .addAllParts(parts.parallelStream().map(part -> serializePart(part, digests)).toList())
-        .setFormatVersion(FORMAT_VERSION)
-        .build();
-  }
 
   /** Compares {@code summary} with this machine's files, without the {@code excludedPaths}. */
   public static Verdict checkSummary(
@@ -81,14 +68,6 @@ public final class BuildSummaries {
       return Verdict.UP_TO_DATE;
     }
     return hashedBytes.get() > MAX_HASHED_BYTES ? Verdict.UNKNOWN : Verdict.CHANGED;
-  }
-
-  private static ByteString serializePart(List<Observation> observations, FileDigests digests) {
-    SummaryPart.Builder part = SummaryPart.newBuilder().addAllObservations(observations);
-    for (Observation observation : observations) {
-      part.addFiles(digests.getHashedFile(observation.getPath()));
-    }
-    return part.build().toByteString();
   }
 
   /** Adds the digests of the part to {@code hashedFiles}, from which {@code view} takes them. */

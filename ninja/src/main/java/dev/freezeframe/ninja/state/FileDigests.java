@@ -1,6 +1,7 @@
 package dev.freezeframe.ninja.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.action.DigestSource;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,7 +50,8 @@ public final class FileDigests implements DigestSource {
 
   private FileDigests(BuildState previous, BuildState current) {
     this.previous = previous;
-    this.files = new ConcurrentHashMap<>(current.getFilesMap());
+    this.files = new ConcurrentHashMap<>(previous.getFilesCount());
+    this.files.putAll(current.getFilesMap());
     this.packs = new ConcurrentHashMap<>(current.getPacksMap());
   }
 
@@ -81,10 +84,11 @@ public final class FileDigests implements DigestSource {
   public Optional<Digest> findCachedDigest(FileStatus file) {
     String path = file.path().toString();
     HashedFile hashed = previous.getFilesOrDefault(path, HashedFile.getDefaultInstance());
-    if (isUnchanged(file, hashed)) {
-      files.putIfAbsent(path, hashed);
-    }
-    return findDigest(file.path());
+    HashedFile first =
+        isUnchanged(file, hashed)
+            ? requireNonNullElse(files.putIfAbsent(path, hashed), hashed)
+            : files.get(path);
+    return first == null ? Optional.empty() : Optional.of(first.getDigest());
   }
 
   /** Returns the first digest of the file in this run, which is usually {@code digest}. */
@@ -196,17 +200,19 @@ public final class FileDigests implements DigestSource {
    * changed, since the last of a map's entries with one key holds.
    */
   public synchronized ByteString serializeState() {
-    BuildState.Builder changes = BuildState.newBuilder();
-    files.forEach(
-        (path, hashed) -> {
-          if (!hashed.equals(serializedFiles.put(path, hashed))) {
-            changes.putFiles(path, hashed);
-          }
-        });
-    if (serializedState.isEmpty()) {
-      changes.putAllPacks(packs);
+    List<Map.Entry<String, HashedFile>> changes = new ArrayList<>();
+    for (Map.Entry<String, HashedFile> file : files.entrySet()) {
+      if (!file.getValue().equals(serializedFiles.put(file.getKey(), file.getValue()))) {
+        changes.add(file);
+      }
     }
-    serializedState = serializedState.concat(changes.build().toByteString());
+    if (serializedState.isEmpty()) {
+      serializedState = BuildState.newBuilder().putAllPacks(packs).build().toByteString();
+    }
+    serializedState =
+        serializedState.concat(
+            StateCodec.serializeItems(
+                changes, (state, file) -> state.putFiles(file.getKey(), file.getValue())));
     return serializedState;
   }
 

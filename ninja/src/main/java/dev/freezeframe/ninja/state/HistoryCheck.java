@@ -52,6 +52,27 @@ public final class HistoryCheck {
     return new HistoryCheck(history, Optional.empty());
   }
 
+  /**
+   * Returns the check with {@code laterView}, which differs from this view only in {@code changes}.
+   */
+  public HistoryCheck repeatCheck(FileView laterView, ChangedPaths changes) {
+    HistoryCheck check = new HistoryCheck(history, Optional.of(laterView));
+    for (Digest digest : history.getTableDigests()) {
+      StoredTable table = history.getTable(digest);
+      BitSet indexes = new BitSet();
+      Arrays.stream(history.getUsedIndexes(digest).stream().toArray())
+          .parallel()
+          .filter(index -> changes.mayAffect(table.getObservation(index).getPath()))
+          .boxed()
+          .toList()
+          .forEach(indexes::set);
+      Optional.ofNullable(differencesByTable.get(digest))
+          .ifPresent(earlier -> indexes.or(earlier.indexes()));
+      check.addDifferences(digest, findDifferences(table, indexes, laterView));
+    }
+    return check;
+  }
+
   /** Returns the recorded observations that have another answer in the view. */
   public List<Observation> listChangedObservations() {
     return differencesByTable.values().stream()

@@ -2,6 +2,7 @@ package dev.freezeframe.ninja.state;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.files.AtomicFiles;
 import dev.freezeframe.protocol.FileEntry;
@@ -28,6 +29,9 @@ public final class PublishedVersions {
   private final Map<String, List<FileEntry>> runVersions = new HashMap<>();
   private final Map<String, FileEntry> earlierVersions = new HashMap<>();
 
+  /** The serialized record of those {@link #earlierVersions} whose paths exist. */
+  private final ByteString retainedVersions;
+
   /** {@code runKey} identifies one run of one submission. */
   public PublishedVersions(Path stateDirectory, String runKey) throws IOException {
     this.recordFile = getRecordFile(stateDirectory);
@@ -44,6 +48,15 @@ public final class PublishedVersions {
         earlierVersions.put(entry.getPath(), entry);
       }
     }
+    this.retainedVersions =
+        PublicationRecord.newBuilder()
+            .addAllEarlierVersions(
+                earlierVersions.values().parallelStream()
+                    .filter(PublishedVersions::isFileOrLink)
+                    .filter(entry -> Files.exists(Path.of(entry.getPath()), NOFOLLOW_LINKS))
+                    .toList())
+            .build()
+            .toByteString();
   }
 
   /** Returns the last file or link that any run has written at each path. */
@@ -81,13 +94,9 @@ public final class PublishedVersions {
         PublicationRecord.newBuilder()
             .setRunKey(runKey)
             .addAllRunVersions(runVersions.values().stream().flatMap(List::stream).toList())
-            .addAllEarlierVersions(
-                earlierVersions.values().parallelStream()
-                    .filter(PublishedVersions::isFileOrLink)
-                    .filter(entry -> Files.exists(Path.of(entry.getPath()), NOFOLLOW_LINKS))
-                    .toList())
             .build();
-    AtomicFiles.replaceFile(recordFile, file -> Files.write(file, record.toByteArray()));
+    byte[] bytes = retainedVersions.concat(record.toByteString()).toByteArray();
+    AtomicFiles.replaceFile(recordFile, file -> Files.write(file, bytes));
   }
 
   private void addRunVersion(FileEntry entry) {

@@ -1,7 +1,9 @@
 package dev.freezeframe.ninja.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
@@ -72,7 +74,7 @@ public final class StateDirectory implements BlobSource, Closeable {
   /** Like {@link #readState}, but keeps the records of an earlier version. */
   public BuildState readStoredState() throws IOException {
     try {
-      BuildState state = BuildState.parseFrom(Files.readAllBytes(path.resolve("state")));
+      BuildState state = StateCodec.parseState(Files.readAllBytes(path.resolve("state")));
       int version = state.getFormatVersion();
       // Observations have absolute paths, so a copy of the state would describe the original files.
       if (version < OLDEST_FORMAT_VERSION
@@ -114,7 +116,11 @@ public final class StateDirectory implements BlobSource, Closeable {
   /** Returns an empty summary if it is missing or damaged. */
   public BuildSummary readSummary() throws IOException {
     try {
-      return BuildSummary.parseFrom(Files.readAllBytes(path.resolve("summary")));
+      CodedInputStream input =
+          UnsafeByteOperations.unsafeWrap(Files.readAllBytes(path.resolve("summary")))
+              .newCodedInput();
+      input.enableAliasing(true);
+      return BuildSummary.parseFrom(input);
     } catch (NoSuchFileException | InvalidProtocolBufferException _) {
       return BuildSummary.getDefaultInstance();
     }

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -47,6 +48,13 @@ final class StoredTable {
       indexes[position] = selection.getIndexes(position);
     }
     return indexes;
+  }
+
+  /** Adds those of {@link #listIndexes} to {@code indexes}. */
+  void addIndexes(EdgeRecord record, BitSet indexes) {
+    for (int index : listIndexes(record)) {
+      indexes.set(index);
+    }
   }
 
   synchronized ObservationTable getContent() {
