@@ -54,6 +54,7 @@ public final class StatefulEdges {
 
   private final RunContext context;
   private final NinjaState ninja;
+  private final UnexaminedEdges unexaminedEdges;
   private final FileView submitted;
   private final ScratchPaths testLogs;
   private final boolean isInSourceBuild;
@@ -74,11 +75,13 @@ public final class StatefulEdges {
   StatefulEdges(
       RunContext context,
       NinjaState ninja,
+      UnexaminedEdges unexaminedEdges,
       List<StagedResult> results,
       List<FileEntry> sourceOverrides)
       throws IOException {
     this.context = context;
     this.ninja = ninja;
+    this.unexaminedEdges = unexaminedEdges;
     this.results = results;
     this.submitted = context.submitted();
     this.current = new ChangedView(submitted);
@@ -148,12 +151,18 @@ public final class StatefulEdges {
           .filter(file -> file.hasFile() && isInBuildDirectory(path))
           .ifPresent(file -> replacedProducts.add(file.getFile()));
     }
-    // A compiler, linker or archiver writes only its outputs, and ignores their earlier versions.
-    if (execution.getResult().getEdge().getReplacesOutputs()) {
-      return;
+    if (execution.getStaged().isDebugResult() && unexaminedEdges.dependOnEdge(execution.getEdge())) {
+      withheldTasks.set(execution.getResult().getTask());
     }
-    ownFilesByEdge.put(execution.getEdge().getName(), collectOwnFiles(execution));
-    Optional<Finding> finding = findObjection(execution);
+    Optional<Finding> finding = Optional.empty();
+    // A compiler, linker or archiver writes only its outputs, and ignores their earlier versions.
+    if (!execution.getResult().getEdge().getReplacesOutputs()) {
+      ownFilesByEdge.put(execution.getEdge().getName(), collectOwnFiles(execution));
+      finding = findObjection(execution);
+    }
+    if (finding.isEmpty()) {
+      finding = findNeedlessChange(execution);
+    }
     if (finding.isEmpty()) {
       return;
     }
@@ -233,6 +242,27 @@ public final class StatefulEdges {
       }
     }
     return overwrite;
+  }
+
+  /** Finds an output that differs from that of {@code ninja} with the same inputs, such as a date. */
+  private Optional<Finding> findNeedlessChange(EdgeExecution execution) throws IOException {
+    if (execution.hasRecord()
+        || execution.getResult().getFailed()
+        || execution.getStaged().isDebugResult()
+        || ninja.findLocalExecutionTime(execution.getEdge()).isEmpty()
+        || !ninja.isUpToDate(execution.getEdge())) {
+      return Optional.empty();
+    }
+    for (FileEntry output : execution.listOutputs()) {
+      String path = output.getPath();
+      if (findFile(submitted, path).filter(file -> !hasSameContent(file, output)).isPresent()
+          && unexaminedEdges.dependOnEdge(execution.getEdge())
+          && hasReadOnlySubmittedFiles(execution)) {
+        return createFinding(
+            Kind.STATE, "writes another " + path + " than ninja has, from the same inputs", path);
+      }
+    }
+    return Optional.empty();
   }
 
   private static Optional<Finding> createFinding(Kind kind, String reason, String path) {
@@ -364,6 +394,10 @@ public final class StatefulEdges {
           && Observations.findDifference(context.history().listObservations(record.get()), current)
               .isEmpty();
     }
+    return hasReadOnlySubmittedFiles(execution);
+  }
+
+  private boolean hasReadOnlySubmittedFiles(EdgeExecution execution) throws IOException {
     for (String path : execution.listReadFiles()) {
       Optional<FileEntry> file = findFile(current, path);
       if (file.isPresent()

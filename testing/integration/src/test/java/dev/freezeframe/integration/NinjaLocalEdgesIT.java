@@ -296,7 +296,6 @@ class NinjaLocalEdgesIT {
   }
 
   @Test
-  @KnownIssue("unobserved-patch-of-ninja-is-repeated")
   void datedAncestorRepeatsNoPatchOfNinja() throws IOException {
     project.writeManifest(PATCH_EDGES.replace("cp ../tool.in tool", "date +%N > tool"));
     project.runScript("ninja -C build");
@@ -374,5 +373,21 @@ class NinjaLocalEdgesIT {
 
   private void expectNoWorkForNinja() {
     assertThat(project.runScript("ninja -C build -n -d explain 2>&1")).contains("no work to do");
+  }
+
+  @Test
+  void overrideRepeatsNoPatchThatOnlyNinjaHasRun() throws IOException {
+    project.writeManifest(PATCH_EDGES);
+    project.runScript("ninja -C build");
+    TestRun run =
+        new TestRun(
+            cluster,
+            project.runNinja("--detach", "--paused", "tool").expectSuccess().parseJson().path("run").asText());
+    run.runJson("restart", "tool", "--command", "echo debug > tool");
+    project.resumeAndAttach(run);
+
+    project.runScript("ninja -C build");
+
+    assertThat(project.resolveOutput("product")).hasContent("patched-a");
   }
 }
