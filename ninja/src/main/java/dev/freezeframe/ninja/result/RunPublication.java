@@ -44,7 +44,13 @@ public final class RunPublication {
     this.ninja = ninja;
     this.debugResults = new DebugResults(context, stateDirectory);
     this.results = debugResults.markResults(runResults, sourceOverrides);
-    this.statefulEdges = new StatefulEdges(context, ninja, new UnexaminedEdges(context, ninja, runResults), results, sourceOverrides);
+    this.statefulEdges =
+        new StatefulEdges(
+            context,
+            ninja,
+            new UnexaminedEdges(context, ninja, runResults),
+            results,
+            sourceOverrides);
 
     // A precompiled header embeds the new times.
     boolean mayKeepTimes =

@@ -151,7 +151,8 @@ public final class StatefulEdges {
           .filter(file -> file.hasFile() && isInBuildDirectory(path))
           .ifPresent(file -> replacedProducts.add(file.getFile()));
     }
-    if (execution.getStaged().isDebugResult() && unexaminedEdges.dependOnEdge(execution.getEdge())) {
+    if (execution.getStaged().isDebugResult()
+        && unexaminedEdges.dependOnEdge(execution.getEdge())) {
       withheldTasks.set(execution.getResult().getTask());
     }
     Optional<Finding> finding = Optional.empty();
@@ -244,7 +245,9 @@ public final class StatefulEdges {
     return overwrite;
   }
 
-  /** Finds an output that differs from that of {@code ninja} with the same inputs, such as a date. */
+  /**
+   * Finds an output that differs from that of {@code ninja} with the same inputs, such as a date.
+   */
   private Optional<Finding> findNeedlessChange(EdgeExecution execution) throws IOException {
     if (execution.hasRecord()
         || execution.getResult().getFailed()

@@ -60,8 +60,8 @@ public final class NinjaBuild {
    * Returns nothing if the targets are up to date and no tests are requested. It must follow {@link
    * BuildLoader#loadForNewRun}.
    *
-   * @param findClient is called only if a host file of this machine differs from the one that an
-   *     edge has read. Without a client, that edge is outdated.
+   * @param findClient is called if a run is likely, or if a host file of this machine differs from
+   *     the one that an edge has read. Without a client, that edge is outdated.
    */
   public Optional<PlannedRun> planRun(Supplier<Optional<FreezeframeClient>> findClient)
       throws IOException, InterruptedException {
@@ -96,7 +96,6 @@ public final class NinjaBuild {
     RunStatus status =
         run.submitRun(
             client,
-            state.getHistory(),
             (plan, sources) -> client.submitCompressedPlan(plan, sources, options),
             CompletableFuture.allOf());
     state.saveSubmission(run.saveSubmission(state.getDirectory()));
@@ -121,7 +120,6 @@ public final class NinjaBuild {
     try {
       return run.submitRun(
           client,
-          state.getHistory(),
           (plan, sources) ->
               client.submitCompressedPlan(
                   plan,
@@ -147,7 +145,6 @@ public final class NinjaBuild {
       throws IOException, InterruptedException {
     run.submitRun(
         client,
-        state.getHistory(),
         (plan, sources) -> client.revisePlan(status.run(), status.epoch(), plan, sources, noCache),
         CompletableFuture.allOf());
     BuildState.Builder revised = run.saveSubmission(state.getDirectory()).toBuilder();

@@ -2,26 +2,18 @@ package dev.freezeframe.ninja.run;
 
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.client.FreezeframeClient;
-import dev.freezeframe.client.storage.UploadClient;
-import dev.freezeframe.files.ChangedFileException;
 import dev.freezeframe.ninja.plan.EdgeRecipe;
 import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
-import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.ninja.state.StateDirectory;
 import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.BuildWorkspace;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -46,6 +38,7 @@ public final class PlannedRun {
 
   private final BuildWorkspace workspace;
   private final WorkspaceScanner.Scan scan;
+  private final SourceUpload upload;
   private final NeededEdges edges;
   private final Instant planningTime;
   private final CompletableFuture<WorkflowPlan.Builder> plan;
@@ -54,12 +47,14 @@ public final class PlannedRun {
   PlannedRun(
       BuildWorkspace workspace,
       WorkspaceScanner.Scan scan,
+      SourceUpload upload,
       NeededEdges edges,
       Instant planningTime,
       CompletableFuture<WorkflowPlan.Builder> plan,
       BiConsumer<WorkflowPlan.Builder, FreezeframeClient> addToolchains) {
     this.workspace = workspace;
     this.scan = scan;
+    this.upload = upload;
     this.edges = edges;
     this.planningTime = planningTime;
     this.plan = plan;
@@ -97,7 +92,6 @@ public final class PlannedRun {
    */
   RunStatus submitRun(
       FreezeframeClient client,
-      BuildHistory history,
       BiFunction<byte[], String, RunStatus> sendPlan,
       CompletableFuture<?> prerequisite)
       throws IOException, InterruptedException {
@@ -107,29 +101,7 @@ public final class PlannedRun {
               addToolchains.accept(builder, client);
               return FreezeframeClient.compressPlan(builder.build());
             });
-    List<FileEntry> entries = new ArrayList<>(workspace.getRootsList());
-    Set<Digest> digests = new HashSet<>(scan.digests());
-    for (FileEntry table : history.addTables(scan.blobs())) {
-      entries.add(table);
-      digests.add(table.getFile());
-    }
-    String uploadId;
-    try {
-      uploadId =
-          new UploadClient(client.getConnection())
-              .uploadSources(
-                  entries,
-                  scan.blobs(),
-                  digests,
-                  Path.of(workspace.getBuildDirectory()),
-                  edges.listOutdatedEdges().size());
-    } catch (IOException | RuntimeException e) {
-      Optional<Throwable> change = ChangedFileException.findCause(e);
-      if (change.isPresent()) {
-        throw new OutdatedScanException(change.get());
-      }
-      throw e;
-    }
+    String uploadId = upload.finishUpload(client, edges.listOutdatedEdges().size());
     awaitResult(prerequisite);
     return sendPlan.apply(awaitResult(compressedPlan), uploadId);
   }

@@ -48,6 +48,7 @@ final class RunPlanner {
   private final Instant startTime = Instant.now();
   private final StateDirectory stateDirectory;
   private final BuildOptions options;
+  private final boolean expectsRun;
   private final String summaryKey;
   private final BuildSummary earlierSummary;
   private final Instant manifestLoadTime;
@@ -80,6 +81,7 @@ final class RunPlanner {
       throws IOException {
     this.stateDirectory = stateDirectory;
     this.options = options;
+    this.expectsRun = expectsRun;
     this.summaryKey = summaryKey;
     this.earlierSummary = earlierSummary;
     this.manifestLoadTime = manifestLoadTime;
@@ -166,6 +168,11 @@ final class RunPlanner {
     }
     SourceRoots roots = SourceRoots.selectRoots(graph, options.sourceDirectories());
     WorkspaceScanner.Scan scan = scanner.scanRoots(roots, graph);
+    SourceUpload upload = new SourceUpload(scan, history, graph.getBuildDirectory());
+    if (expectsRun) {
+      var _ = CompletableFuture.runAsync(digests::serializeState);
+      findClient.get().ifPresent(upload::startUpload);
+    }
     BuildView view = new BuildView(new TreeView(scan.roots(), scan.blobs()), localFiles);
     HistoryCheck check = checkHistory(view, findClient);
     NeededEdges edges =
@@ -216,6 +223,7 @@ final class RunPlanner {
         new PlannedRun(
             workspace,
             scan,
+            upload,
             edges,
             startTime,
             startPlan(builder, tests, workspace),

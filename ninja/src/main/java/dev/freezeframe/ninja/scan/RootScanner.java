@@ -87,8 +87,9 @@ final class RootScanner {
     List<Node> children = listDirectory(root);
     List<FileStatus> files = new ArrayList<>();
     collectFiles(children, files);
+    ForkJoinTask<?> hardLinks = ForkJoinTask.adapt(() -> findHardLinks(files)).fork();
     packer.addFiles(files);
-    findHardLinks(files);
+    hardLinks.join();
     return finishEntry(
         FileEntry.newBuilder().setDirectory(blobs.addContent(serializeDirectory(children))),
         root.toString());

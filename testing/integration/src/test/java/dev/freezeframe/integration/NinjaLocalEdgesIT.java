@@ -382,7 +382,12 @@ class NinjaLocalEdgesIT {
     TestRun run =
         new TestRun(
             cluster,
-            project.runNinja("--detach", "--paused", "tool").expectSuccess().parseJson().path("run").asText());
+            project
+                .runNinja("--detach", "--paused", "tool")
+                .expectSuccess()
+                .parseJson()
+                .path("run")
+                .asText());
     run.runJson("restart", "tool", "--command", "echo debug > tool");
     project.resumeAndAttach(run);
 
