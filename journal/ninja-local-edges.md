@@ -48,8 +48,11 @@ The tester ran 56 short scenarios with `ninja` alone and with both tools on a tw
 | Without `ninja`, the log had version 7. The 1.11 that the error message had asked for ignored it, and patched again. | A log that only `freezeframe` has written is converted before `ninja` is called. |
 | `restart --source` ignored the headers and undeclared inputs of local edges. | All their known reads are inputs of the client. Refusing every replacement in a build with a local edge would have cost the most common fix. |
 
-Two more stay as known issues. Withholding every output of `--command` would close `plain-ninja-keeps-override-of-existing-output`, but a restarted link would then
-leave no program. `unobserved-patch-of-ninja-is-repeated` needs a fact about an edge that has never run on the cluster.
+One more stays as a known issue. Withholding every output of `--command` would close `plain-ninja-keeps-override-of-existing-output`, but a restarted link would then
+leave no program.
+
+`unobserved-patch-of-ninja-is-repeated` seemed to need a fact about an edge that has never run on the cluster. Assuming the worst about such an edge costs little, since the assumption matters only
+when a run has a debugging change above it, or writes other content than `ninja` from the same inputs (`UnexaminedEdges`).
 
 ## Results
 

@@ -1,0 +1,37 @@
+# One edit among 30,000 edges
+
+## Problem
+
+A model tester's edit of one file among 30,000 edges took 8 s, where `ninja` took 0.3. The project here has 300 libraries of 99 `cp` edges and one `cat` edge each, and one
+program: 60,000 files, and three tasks after an edit. `ninja` finds nothing to do in 0.24 s. All figures are from eight reserved cores of a 32-core machine whose other cores were saturated.
+
+## Where the time went
+
+| Stage, ms | Before | With the omitted edges | And without profiled code |
+| --- | --- | --- | --- |
+| JVM | 210 | 196 | 209 |
+| Summary | 300 | 303 | 189 |
+| State, manifest and scan | 911 | 799 | 548 |
+| Outdated edges | 439 | 373 | 258 |
+| Upload, plan and submission | 1,495 | 258 | 336 |
+| The run | 1,145 | 1,712 | 1,751 |
+| Download, publication and state | 755 | 314 | 264 |
+| New summary | 639 | 180 | 193 |
+
+Each column is one run. The second also has the smaller changes below.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Omit the up-to-date edges from the plan | Chosen from 1,000 such edges on, except for runs that are submitted for debugging. The leader gets their observations, and refuses a replacement that one of them has read. |
+| Let the leader add omitted edges on demand | The client would still create all tasks, which is a third of the cost. Not built. |
+| A resident client | Would save the JVM, the parser, the state and the compilers' warm-up. It is a further process with credentials and a lifetime. Not built. |
+| `-XX:TieredStopAtLevel=1` | Planned after 1,307 instead of 1,661 ms. It loses the SHA and AES instructions. |
+| Compiler directives that exclude all but the cryptography from C2 | Chosen: 1,263 instead of 1,671 ms. Profiled code has counters for which eight threads contend. |
+| A larger young generation, replayed AOT profiles, nine compiler threads, `Tier3DelayOn=0` | No gain: 1,763, 2,129, 1,667 and 1,715 ms. |
+
+Smaller changes, which were not timed separately: the state is parsed and serialized in parallel; `.ninja_log` is read once and appended to; the history is compared again only at the changed
+paths; the summary's unchanged parts are copied; a listing inlines at most 256 KiB of subdirectories, where an edit had uploaded two listings of 3 MB; the upload overlaps the selection of the edges.
+
+**The guess that the run's time came from its 30,000 tasks was wrong.** With three tasks, each waited 500 ms for its worker to read the kept layer again (`LayerFingerprint`).
