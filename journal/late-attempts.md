@@ -59,6 +59,19 @@ The first version had run only in the simulator. A review, `LateAttemptIT` and t
 In `LateAttemptIT` the second attempt of a throttled task starts after about 10 s.
 A simulated build on 300 machines of which none is slow has a tail of 20.5 s in a total of 82 s (four seeds), so a tail of 12 s needs more than this policy.
 
+## On 16 real machines
+
+Two nightlies of 960 tasks, one run each, the second with two disks limited to 80 MiB/s. A moved attempt's own end is never seen, so its gain is an estimate.
+
+| Observation | Change |
+| --- | --- |
+| Two machines showed 50 to 70% of stolen time while they were mostly idle, and 6 to 15% once busy. One stayed 55 to 88% idle for 30 s, presumably because it was avoided and so stayed idle. | Stolen time counts only in seconds in which the machine asks for 75% of its CPUs. |
+| Five of the first run's eight moves left a machine with 55 to 65% of stolen time. One began the critical path: moved at 28 s, it then needed 11 s. | None. It came late, because a save is expected to take only as long again. |
+| The second run had 29 proposals. Only two machines may be avoided, and more were slow, so a task was moved onto a throttled disk and moved again. | No machine with a finding is a target. |
+| Most of those moves came while every core was busy and about a minute of work was waiting. | A move takes a ready task's slot only if its path would outlast the pending work per slot. |
+
+The machines that saved to the throttled ones were probably named as slow too. A save's time is still charged to its producer alone.
+
 ## What failed
 
 - **Moved tests restarted their collector**, 14 times in one build. A machine that was known to be slow got the least urgent task, which was a test, lost it to a move, and got the next. It now takes no task with

@@ -190,14 +190,17 @@ final class LateAttempts {
 
   /**
    * Gives free slots to the late attempts of {@code schedule} that are on a slow machine or
-   * critical, and whose delay makes them at least as urgent as its ready tasks.
+   * critical, and whose delay would make the run end later. Any other move only wastes CPU time.
    */
   void replaceUrgentAttempts(RunSchedule schedule) {
     if (lateAttempts.isEmpty()) {
       return;
     }
     TaskGraph graph = schedule.getRun().getGraph();
-    long minPriority = graph.getPriority(schedule.getQueues().getFirst().getFirstTask());
+    long minPriority =
+        Math.max(
+            graph.getPriority(schedule.getQueues().getFirst().getFirstTask()),
+            schedule.pendingWork.getTotalMs() / Math.max(1, workers.getSlotCount()));
     replaceAttempts(
         (key, attempt) ->
             key.schedule().equals(schedule)
@@ -254,10 +257,12 @@ final class LateAttempts {
     }
     MachineId machine = workers.getMachine(attempt.worker);
     Optional<WorkerId> target =
-        workers.findUnimpairedWorker(schedule.getRequirements(task), machine);
+        workers.findUnimpairedWorker(
+            schedule.getRequirements(task),
+            other -> !other.equals(machine) && !slowMachines.isSuspected(other));
     if (target.isEmpty()) {
-      // An unimpaired machine may itself be free for the attempts of other machines.
-      if (slowMachines.getReasons().containsKey(machine)) {
+      // Any other machine may itself be free for the attempts of the remaining ones.
+      if (slowMachines.isSuspected(machine)) {
         unmetRequirements.add(schedule.getRequirements(task));
       }
       return;

@@ -29,7 +29,7 @@ final class MachineHealth {
     this.timers = timers;
     this.failingMachines = new FailingMachines(workers, timers);
     this.slowMachines = new SlowMachines(workers, timers);
-    this.retries = new RetryPlacement(workers, failingMachines, timers);
+    this.retries = new RetryPlacement(workers, failingMachines, slowMachines, timers);
   }
 
   /** Records the result of the attempt of {@code state} on {@code worker}. */

@@ -36,12 +36,18 @@ final class RetryPlacement {
 
   private final WorkerPool workers;
   private final FailingMachines failingMachines;
+  private final SlowMachines slowMachines;
   private final RunSchedule.Timers timers;
 
   /** The machines of the assigned tasks that have been through several crashes. */
   private final Map<TaskKey, MachineId> isolatedTasks = new HashMap<>();
 
-  RetryPlacement(WorkerPool workers, FailingMachines failingMachines, RunSchedule.Timers timers) {
+  RetryPlacement(
+      WorkerPool workers,
+      FailingMachines failingMachines,
+      SlowMachines slowMachines,
+      RunSchedule.Timers timers) {
+    this.slowMachines = slowMachines;
     this.workers = workers;
     this.failingMachines = failingMachines;
     this.timers = timers;
@@ -77,9 +83,12 @@ final class RetryPlacement {
     if (avoided.isEmpty() && !isolated) {
       return false;
     }
+    boolean wasMoved = !EarlierAttempts.listWorkersMovedFrom(run.getTask(task)).isEmpty();
     ReadyQueue.MachineFilter filter =
         machine ->
-            !avoided.contains(machine) && !(isolated && isolatedTasks.containsValue(machine));
+            !avoided.contains(machine)
+                && !(wasMoved && slowMachines.isSuspected(machine))
+                && !(isolated && isolatedTasks.containsValue(machine));
     queue.addRetry(task, filter);
     workers.markAllCapacitiesIncreased();
     scheduleTimeout(queue, task, filter, avoided, 0);

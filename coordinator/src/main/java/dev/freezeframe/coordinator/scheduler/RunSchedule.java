@@ -50,6 +50,7 @@ final class RunSchedule {
   /** The receivers that have been restarted to make room for a member of their own cycle. */
   final BitSet relocatedTasks = new BitSet();
 
+  final PendingWork pendingWork = new PendingWork();
   final EstimateAccuracy estimates = new EstimateAccuracy();
 
   private final Run run;
@@ -128,6 +129,7 @@ final class RunSchedule {
     int taskCount = run.getGraph().getTaskCount();
     activities.addCopies(taskCount - activities.size(), ActivityReport.Activity.FETCHING_INPUTS);
     waitGraph.clearComponents();
+    pendingWork.clearTasks();
     poolOccupancy =
         countPoolTasks(
             Stream.concat(reservations.keySet().stream(), unreapedTasks.stream().boxed()));
@@ -226,6 +228,7 @@ final class RunSchedule {
       dequeueTask(task);
     }
     placementPlan.synchronizeTask(task);
+    pendingWork.synchronizeTask(run, task);
     if (!duplicateActivities.isEmpty() && !state.hasDuplicate()) {
       ActivityReport report = duplicateActivities.remove(task);
       if (report != null && run.isCurrent(report.getAttempt(), TaskState.Phase.ASSIGNED)) {

@@ -11,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -65,6 +67,10 @@ final class SlowMachines {
   private final Map<WorkerId, Integer> cpuPercents = new HashMap<>();
   private final Map<MachineId, SaveHistory> saves = new HashMap<>();
   private Map<MachineId, String> reasons = Map.of();
+
+  /** Includes the machines beyond the limit on those that count as slow. */
+  private Set<MachineId> suspectedMachines = Set.of();
+
   private Map<MachineId, Speed> speeds = Map.of();
   private double medianSaveRate = Double.MAX_VALUE;
   private boolean isEvaluationScheduled;
@@ -114,6 +120,11 @@ final class SlowMachines {
 
   Map<MachineId, String> getReasons() {
     return reasons;
+  }
+
+  /** Returns whether the machine is slow, even if it is not among the slowest that are avoided. */
+  boolean isSuspected(MachineId machine) {
+    return suspectedMachines.contains(machine);
   }
 
   Speed getSpeed(MachineId machine) {
@@ -166,6 +177,7 @@ final class SlowMachines {
                 .formatted(finding.activity(), Math.round(100 * finding.relativeSpeed())));
       }
     }
+    suspectedMachines = findings.stream().map(Finding::machine).collect(Collectors.toSet());
     reasons = nextReasons;
     speeds = nextSpeeds;
     workers.setSlowMachines(reasons.keySet());

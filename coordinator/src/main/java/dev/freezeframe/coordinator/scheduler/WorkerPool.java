@@ -550,14 +550,15 @@ final class WorkerPool {
                 && machineFilter.test(MachineId.of(load.registration.getAddress())));
   }
 
-  /** Returns a free worker outside {@code excludedMachine} that is neither slow nor faulty. */
-  Optional<WorkerId> findUnimpairedWorker(Requirements requirements, MachineId excludedMachine) {
+  /** Returns a free worker that passes {@code machineFilter}, and is neither slow nor faulty. */
+  Optional<WorkerId> findUnimpairedWorker(
+      Requirements requirements, Predicate<MachineId> machineFilter) {
     return searchWorkers(
         Scope.AVAILABLE,
         load ->
             !impaired.contains(load)
                 && isSuitable(load, requirements, Scope.AVAILABLE)
-                && !MachineId.of(load.registration.getAddress()).equals(excludedMachine));
+                && machineFilter.test(MachineId.of(load.registration.getAddress())));
   }
 
   private Optional<WorkerId> searchWorkers(Scope scope, Predicate<Load> filter) {

@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,33 @@ final class LateAttemptTest {
           .setRequirements(Requirements.newBuilder().setMilliCpus(900));
     }
     scenario.startRun();
+  }
+
+  @Test
+  void attemptStaysWhileTheBacklogOutlastsIt() {
+    addWorkflowTask(computeFor(20)).setEstimatedDurationMs(21_000);
+    for (int task = 0; task < 200; task++) {
+      addWorkflowTask(computeFor(3)).setEstimatedDurationMs(4_000);
+    }
+    startOnSlowMachine();
+
+    scenario.waitUntil(() -> scenario.getTask(0).getPhase() == TaskState.Phase.SUCCEEDED);
+
+    assertThat(listCauses()).isEmpty();
+  }
+
+  @Test
+  void taskIsNotMovedToASlowMachineThatIsBeyondTheLimitOfAvoidedOnes() {
+    addWorkflowTask(computeFor(60));
+    SimulatedWorker slowWorker = startOnSlowMachine();
+    List<SimulatedWorker> others = new ArrayList<>(simulation.getWorkers());
+    others.remove(slowWorker);
+    others.getFirst().setCpuPercent(30);
+
+    scenario.finishRun();
+
+    assertThat(scenario.getWorkerOf(0)).isIn(others.subList(1, others.size()));
+    assertThat(listCauses()).containsExactly(SupersessionCause.MOVED);
   }
 
   @Test

@@ -48,6 +48,7 @@ public final class UsageService {
             cpuShare.recordInterval(
                 sample[UsageCounter.USAGE_BUSY_CPU_MS_VALUE],
                 sample[UsageCounter.USAGE_STOLEN_CPU_MS_VALUE],
+                sample[UsageCounter.USAGE_IDLE_CPU_MS_VALUE],
                 runningShare));
       } catch (IOException e) {
         // For example, the process has no free descriptor. The gap is interpolated.
