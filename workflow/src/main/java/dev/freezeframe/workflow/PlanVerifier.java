@@ -181,6 +181,7 @@ public final class PlanVerifier {
     if (task.hasTimeoutMs()) {
       checkRange("the timeout in milliseconds", task.getTimeoutMs(), 1, maxMs);
     }
+    checkRange("the test's timeout in milliseconds", task.getTestTimeoutMs(), 0, maxMs);
     checkRange("the estimated duration in milliseconds", task.getEstimatedDurationMs(), 0, maxMs);
   }
 

@@ -149,6 +149,9 @@ final class RunChanges {
     if (plan.hasTimeoutMs()) {
       assignment.setTimeoutMs(plan.getTimeoutMs());
     }
+    if (plan.hasTestTimeoutMs()) {
+      assignment.setTestTimeoutMs(plan.getTestTimeoutMs());
+    }
     clockDescriber.accept(assignment);
     return assignment.build();
   }
