@@ -7,6 +7,7 @@ import dev.cel.common.CelErrorCode;
 import dev.cel.common.CelException;
 import dev.cel.common.CelOptions;
 import dev.cel.common.ast.CelExpr.ExprKind.Kind;
+import dev.cel.common.ast.CelReference;
 import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.MapType;
@@ -20,6 +21,7 @@ import dev.cel.validator.CelValidatorFactory;
 import dev.cel.validator.validators.DurationLiteralValidator;
 import dev.cel.validator.validators.RegexLiteralValidator;
 import dev.cel.validator.validators.TimestampLiteralValidator;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 
 /** A compiled boolean expression over the state of one attempt. Thread-safe. */
 public final class Condition {
@@ -54,6 +57,9 @@ public final class Condition {
           .addVar("exit_code", SimpleType.INT)
           .addVar("elapsed", SimpleType.DURATION)
           .addVar("variables", MapType.create(SimpleType.STRING, SimpleType.DYN))
+          .addVar("log", SimpleType.STRING)
+          .addVar("outputs", MapType.create(SimpleType.STRING, SimpleType.INT))
+          .addVar("memory", SimpleType.INT)
           .setResultType(SimpleType.BOOL)
           .build();
 
@@ -70,16 +76,22 @@ public final class Condition {
   /** The variables that the expression names, or nothing if it may read any. */
   private final Optional<Set<String>> variableNames;
 
-  private Condition(CelRuntime.Program program, Optional<Set<String>> variableNames) {
+  /** Only those of the expression are read from an {@link AttemptProbe}. */
+  private final Set<String> identifiers;
+
+  private Condition(CelRuntime.Program program, CelAbstractSyntaxTree tree) {
     this.program = program;
-    this.variableNames = variableNames;
+    variableNames = findVariableNames(tree);
+    identifiers =
+        tree.getReferenceMap().values().stream()
+            .map(CelReference::name)
+            .collect(Collectors.toSet());
   }
 
   public static Condition compile(String expression) throws InvalidConditionException {
     try {
       CelAbstractSyntaxTree tree = CEL.compile(expression, "condition").getAst();
-      return new Condition(
-          CEL.createProgram(LITERAL_VALIDATOR.validate(tree).getAst()), findVariableNames(tree));
+      return new Condition(CEL.createProgram(LITERAL_VALIDATOR.validate(tree).getAst()), tree);
     } catch (CelException e) {
       throw new InvalidConditionException(e);
     }
@@ -102,7 +114,8 @@ public final class Condition {
 
   /**
    * Returns whether the condition holds. It does not if its result depends on a variable that has
-   * not been published, or on the exit code of a command that has not ended.
+   * not been published, on an output or memory that does not exist, or on the exit code of a
+   * command that has not ended.
    *
    * @param variables JSON texts by name
    */
@@ -111,7 +124,8 @@ public final class Condition {
       int attempt,
       OptionalInt exitCode,
       Duration elapsed,
-      Map<String, String> variables)
+      Map<String, String> variables,
+      AttemptProbe probe)
       throws ConditionEvaluationException {
     Map<String, Object> values = new HashMap<>();
     values.put("task", task);
@@ -136,9 +150,29 @@ public final class Condition {
       if (!variableNames.equals(Optional.of(Set.of()))) {
         values.put("variables", new JsonValues(absentKeys).parseVariables(texts));
       }
+      readProbe(probe, values, absentKeys);
       return evaluateProgram(values, absentKeys);
+    } catch (IOException e) {
+      throw new ConditionEvaluationException("cannot read the task's files: " + e, e);
     } finally {
       PARSED_LENGTH_PERMITS.release(permitCount);
+    }
+  }
+
+  private void readProbe(AttemptProbe probe, Map<String, Object> values, Set<Object> absentKeys)
+      throws IOException, ConditionEvaluationException {
+    if (identifiers.contains("log")) {
+      values.put("log", probe.readLog());
+    }
+    if (identifiers.contains("outputs")) {
+      Map<String, String> sizeTexts = new HashMap<>();
+      probe
+          .measureOutputs()
+          .forEach((path, sizeBytes) -> sizeTexts.put(path, sizeBytes.toString()));
+      values.put("outputs", new JsonValues(absentKeys).parseVariables(sizeTexts));
+    }
+    if (identifiers.contains("memory")) {
+      probe.measureMemoryBytes().ifPresent(bytes -> values.put("memory", bytes));
     }
   }
 

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,33 @@ class ConditionTest {
           "true",
           "state",
           "{\"files\": [\"a.o\", \"b.o\"], \"error\": null}");
+
+  private static final AttemptProbe PROBE =
+      new AttemptProbe() {
+        @Override
+        public String readLog() {
+          return "ld: undefined reference\n";
+        }
+
+        @Override
+        public Map<String, Long> measureOutputs() {
+          return Map.of("bin/app", 0L);
+        }
+
+        @Override
+        public OptionalLong measureMemoryBytes() {
+          return OptionalLong.of(5L << 30);
+        }
+      };
+
+  @Test
+  void isFalseOnAnOutputOrMemoryThatDoesNotExist() throws Exception {
+    assertThat(
+            Condition.compile("outputs['bin/app'] >= 0 || memory >= 0")
+                .isSatisfied(
+                    "link", 1, OptionalInt.empty(), Duration.ZERO, Map.of(), AttemptProbe.NONE))
+        .isFalse();
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -44,6 +72,8 @@ class ConditionTest {
         "task.matches('^link/.*')",
         "variables.state.files.exists(file, file == 'b.o')",
         "variables.state.error == null",
+        "log.contains('undefined reference') && memory > 4e9",
+        "outputs['bin/app'] == 0 && !('map' in outputs)",
         "!has(variables.unknown)",
         "variables.unknown == 1 || attempt == 2"
       })
@@ -135,7 +165,7 @@ class ConditionTest {
                 "{\"count\": 1, \"hash\": %1$s0, \"hashes\": [%1$s0, %1$s1]}"
                     .formatted(Long.MIN_VALUE));
     return Condition.compile(expression)
-        .isSatisfied("link", 1, OptionalInt.empty(), Duration.ZERO, variables);
+        .isSatisfied("link", 1, OptionalInt.empty(), Duration.ZERO, variables, PROBE);
   }
 
   @Test
@@ -152,11 +182,13 @@ class ConditionTest {
     Map<String, String> variables =
         Map.of("count", "1", "rows", "[" + "[1.5],".repeat(500_000) + "1]");
     Condition condition = Condition.compile("variables.count == 1");
-    condition.isSatisfied("link", 1, OptionalInt.empty(), Duration.ZERO, Map.of("count", "1"));
+    condition.isSatisfied(
+        "link", 1, OptionalInt.empty(), Duration.ZERO, Map.of("count", "1"), PROBE);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-    assertThat(condition.isSatisfied("link", 1, OptionalInt.empty(), Duration.ZERO, variables))
+    assertThat(
+            condition.isSatisfied("link", 1, OptionalInt.empty(), Duration.ZERO, variables, PROBE))
         .isTrue();
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
   }
@@ -164,6 +196,6 @@ class ConditionTest {
   private static boolean evaluateExpression(String expression, OptionalInt exitCode)
       throws InvalidConditionException, ConditionEvaluationException {
     return Condition.compile(expression)
-        .isSatisfied("link/app", 2, exitCode, Duration.ofSeconds(90), VARIABLES);
+        .isSatisfied("link/app", 2, exitCode, Duration.ofSeconds(90), VARIABLES, PROBE);
   }
 }

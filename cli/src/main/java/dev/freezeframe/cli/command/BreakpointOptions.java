@@ -9,7 +9,7 @@ public final class BreakpointOptions {
   @Option(
       names = "--at",
       paramLabel = "LOCATION",
-      description = "before (the default), after, failure, timeout or safepoint:LABEL.")
+      description = "before (the default), running, after, failure, timeout or safepoint:LABEL.")
   String location = "before";
 
   @Option(

@@ -46,6 +46,12 @@ final class CTestTasks {
       return;
     }
     TaskPlan.Builder task = createTask(group).addAllDependencies(dependencies);
+    if (group.size() == 1) {
+      group
+          .getFirst()
+          .listValues("TIMEOUT")
+          .forEach(seconds -> TestPlan.setTestTimeout(task, Double.parseDouble(seconds)));
+    }
     if (group.stream().filter(CTestCase::isEnabled).anyMatch(CTestTasks::isSerial)) {
       plan.makeSerial(task);
     }

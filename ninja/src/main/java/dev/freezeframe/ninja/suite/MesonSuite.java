@@ -38,6 +38,7 @@ public final class MesonSuite implements TestSuite {
   private final BuildGraph graph;
   private final BuildOptions options;
   private final String command;
+  private final Map<String, Double> timeoutSecondsByName = new HashMap<>();
 
   /** From version 1.2 on, Meson also runs the named tests in its own order. */
   private final boolean expandsWildcards;
@@ -69,6 +70,9 @@ public final class MesonSuite implements TestSuite {
       throw new InvalidWorkflowException(
           "no Meson test in %s matches \"%s\"".formatted(graph.getBuildDirectory(), pattern));
     }
+    tests.forEach(
+        test ->
+            timeoutSecondsByName.merge(getName(test), test.path("timeout").asDouble(), Math::max));
     List<TestGroup> namedGroups = groupTests(tests);
     Optional<TestGroup> interleaved =
         namedGroups.stream().filter(group -> group.names().size() > 1).findFirst();
@@ -104,6 +108,10 @@ public final class MesonSuite implements TestSuite {
       TaskPlan.Builder task =
           plan.createTask(group.taskSuffix(), formatCommand(group.names()))
               .addDependencies(barrier);
+      if (group.names().size() == 1) {
+        TestPlan.setTestTimeout(
+            task, timeoutSecondsByName.getOrDefault(group.names().getFirst(), 0.0));
+      }
       if (group.isParallel()) {
         parallelTasks.add(plan.addTask(task));
       } else {

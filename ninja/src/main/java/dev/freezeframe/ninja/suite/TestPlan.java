@@ -5,6 +5,7 @@ import dev.freezeframe.ninja.plan.PlanBuilder;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
+import dev.freezeframe.workflow.Quantities;
 import java.util.Collection;
 import java.util.stream.IntStream;
 
@@ -59,6 +60,15 @@ final class TestPlan {
 
   int addJoin(String suffix, Collection<Integer> dependencies) {
     return addTask(createPhonyTask(suffix).addAllDependencies(dependencies));
+  }
+
+  /**
+   * Records after how many {@code seconds} the runner kills the only test of {@code task}, if ever.
+   */
+  static void setTestTimeout(TaskPlan.Builder task, double seconds) {
+    if (seconds > 0 && seconds <= Quantities.MAX_DURATION.toSeconds()) {
+      task.setTestTimeoutMs(Math.round(seconds * 1000));
+    }
   }
 
   void makeSerial(TaskPlan.Builder task) {

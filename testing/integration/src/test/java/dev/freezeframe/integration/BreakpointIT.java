@@ -93,6 +93,34 @@ class BreakpointIT {
   }
 
   @Test
+  void runningHoldsALiveTaskOnceWhenItsLogOutputsAndMemoryMatch() {
+    workflow
+        .addTask(
+            "link",
+            probe.createCommand(
+                "printf abc >app; wait_for_gate warn; echo slow path; wait_for_gate end"))
+        .outputs("app");
+    workflow.addTask("quiet", probe.createCommand("wait_for_gate end"));
+    TestRun run =
+        submitWithBreakpoint(
+            "*",
+            "--at",
+            "running",
+            "--if",
+            "log.contains('slow') && outputs['app'] == 3 && memory > 1e5");
+    probe.waitForStart("quiet");
+    probe.openGate("warn");
+
+    assertThat(formatHits(run.waitUntilFrozen())).containsExactly("link 1 running");
+
+    assertThat(run.runCommand("break", "*", "--at", "running").stdout())
+        .contains("needs a condition");
+    run.resume();
+    probe.openGate("end");
+    run.waitUntilSucceeded();
+  }
+
+  @Test
   void safepointIsHitAtEveryCallUntilItIsDeleted() {
     probe.addPythonTask(workflow, "counter", COUNTING_TASK);
     TestRun run = submitWithBreakpoint("counter", "--at", "safepoint:loop");

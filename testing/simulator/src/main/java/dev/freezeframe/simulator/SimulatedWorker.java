@@ -302,7 +302,7 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
     // Every condition means "this is the task's first attempt".
     List<Breakpoint> matching =
         breakpoints.stream()
-            .filter(breakpoint -> !breakpoint.hasCondition() || context.attempt() == 1)
+            .filter(breakpoint -> !breakpoint.hasCondition() || context.attempt().getNumber() == 1)
             .toList();
     process.schedule(
         simulation.drawIoDelay(),

@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
 public final class Attempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(Attempt.class);
 
+  private static final long MAX_TEST_TIMEOUT_LEAD_MS = 2000;
+
   private enum Stage {
     PREPARING,
     PREPARED,
@@ -226,6 +228,10 @@ public final class Attempt {
       clock
           .sampleActivity(ports.endpoint().getReceiveWaitNanos(), ports.endpoint().isPolling())
           .ifPresent(this::setActivity);
+      breakpoints.evaluateRunningBreakpoints();
+      findTimeUntilTestTimeout()
+          .filter(remaining -> remaining.compareTo(context.getTickInterval()) < 0)
+          .ifPresent(remaining -> thread.schedule(remaining, this::reconcile));
     }
     if (stage == Stage.EXECUTING && (mayAdvance() || isExecutingInPause())) {
       // A timer for the whole timeout would keep the attempt in memory long after it has finished.
@@ -502,6 +508,9 @@ public final class Attempt {
   }
 
   private void enforceTimeout() {
+    if (findTimeUntilTestTimeout().filter(remaining -> !remaining.isPositive()).isPresent()) {
+      evaluateBreakpoints(Location.Kind.TIMEOUT);
+    }
     if (findRemainingTime().map(Duration::isPositive).orElse(true)) {
       return;
     }
@@ -514,6 +523,16 @@ public final class Attempt {
   private Optional<Duration> findRemainingTime() {
     return assignment.hasTimeoutMs()
         ? Optional.of(timeoutStart.plusMillis(assignment.getTimeoutMs()).minus(readTimeoutClock()))
+        : Optional.empty();
+  }
+
+  /** Ends early enough for a breakpoint to stop the task before its test runner kills the test. */
+  private Optional<Duration> findTimeUntilTestTimeout() {
+    long timeoutMs = assignment.getTestTimeoutMs();
+    return assignment.hasTestTimeoutMs()
+        ? Optional.of(
+            Duration.ofMillis(timeoutMs - Math.min(timeoutMs / 5, MAX_TEST_TIMEOUT_LEAD_MS))
+                .minus(clock.getElapsed()))
         : Optional.empty();
   }
 
@@ -595,7 +614,7 @@ public final class Attempt {
   private Termination applyDisturbances(Termination reported) {
     if (reported.getCause() == Termination.Cause.DISTURBED) {
       return reported.toBuilder()
-          .addAllHitBreakpointIds(breakpoints.getHitSafepointBreakpointIds())
+          .addAllHitBreakpointIds(breakpoints.getHitRepeatableBreakpointIds())
           .build();
     }
     if (reported.getCause() == Termination.Cause.LOST) {
@@ -684,7 +703,7 @@ public final class Attempt {
             .findFirst();
     return new ConditionEvaluator.Context(
         assignment.getTaskName(),
-        id.getNumber(),
+        id,
         exitCode,
         clock.getElapsed(),
         ports.endpoint().getVariables());

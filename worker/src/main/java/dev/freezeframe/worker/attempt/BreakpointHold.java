@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.Termination;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +29,8 @@ final class BreakpointHold {
   private final String taskName;
   private final Set<Location.Kind> ignoredKinds = EnumSet.noneOf(Location.Kind.class);
   private final Set<Integer> skippedIds;
-  private final Set<Integer> hitSafepointBreakpointIds = new TreeSet<>();
+  private final Set<Integer> hitRepeatableBreakpointIds = new TreeSet<>();
+  private final Set<Integer> hitRunningBreakpointIds = new HashSet<>();
   private final AttemptContext context;
   private final ConditionEvaluator conditions;
   private final Supplier<ConditionEvaluator.Context> conditionValues;
@@ -63,8 +65,8 @@ final class BreakpointHold {
     return hit.isPresent();
   }
 
-  Set<Integer> getHitSafepointBreakpointIds() {
-    return hitSafepointBreakpointIds;
+  Set<Integer> getHitRepeatableBreakpointIds() {
+    return hitRepeatableBreakpointIds;
   }
 
   void setTermination(Termination termination) {
@@ -102,6 +104,15 @@ final class BreakpointHold {
     return candidates.isEmpty();
   }
 
+  /** Each of them hits an attempt once, since its condition usually stays true. */
+  void evaluateRunningBreakpoints() {
+    if (context.getDirective().getBreakpointsCount() > 0) {
+      evaluateBreakpoints(
+          location -> location.getKind() == Location.Kind.RUNNING,
+          new HashSet<>(hitRunningBreakpointIds));
+    }
+  }
+
   private List<Breakpoint> findBreakpoints(Predicate<Location> location) {
     List<Breakpoint> found = new ArrayList<>(context.getDirective().getBreakpointsList());
     found.removeIf(
@@ -127,8 +138,12 @@ final class BreakpointHold {
     BreakpointHit.Builder builder =
         BreakpointHit.newBuilder().setAttempt(attempt).setOrdinal(++hitCount).setLocation(location);
     matching.forEach(breakpoint -> builder.addBreakpointIds(breakpoint.getId()));
-    if (location.getKind() == Location.Kind.SAFEPOINT) {
-      hitSafepointBreakpointIds.addAll(builder.getBreakpointIdsList());
+    if (location.getKind() == Location.Kind.RUNNING) {
+      hitRunningBreakpointIds.addAll(builder.getBreakpointIdsList());
+    }
+    if (location.getKind() == Location.Kind.SAFEPOINT
+        || location.getKind() == Location.Kind.RUNNING) {
+      hitRepeatableBreakpointIds.addAll(builder.getBreakpointIdsList());
     }
     builder.putAllConditionErrors(conditionErrors);
     termination.ifPresent(builder::setTermination);

@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.attempt;
 
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Breakpoint;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +13,7 @@ public interface ConditionEvaluator {
   /** The values that a condition can refer to. Variables are JSON texts. */
   record Context(
       String task,
-      int attempt,
+      AttemptId attempt,
       OptionalInt exitCode,
       Duration elapsed,
       Map<String, String> variables) {}

@@ -1,16 +1,21 @@
 package dev.freezeframe.worker.execution;
 
+import dev.freezeframe.condition.AttemptProbe;
 import dev.freezeframe.condition.Condition;
 import dev.freezeframe.condition.ConditionEvaluationException;
 import dev.freezeframe.condition.InvalidConditionException;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.worker.attempt.ConditionEvaluator;
+import dev.freezeframe.worker.sandbox.Sandbox;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Evaluates conditions on virtual threads. CEL is loaded when the first condition is evaluated. */
 public final class CelConditionEvaluator implements ConditionEvaluator {
@@ -20,6 +25,11 @@ public final class CelConditionEvaluator implements ConditionEvaluator {
   private static final int MAX_CACHED_CONDITIONS = 256;
 
   private final Map<String, Condition> conditions = new HashMap<>();
+  private final Function<AttemptId, Optional<Sandbox>> sandboxFinder;
+
+  public CelConditionEvaluator(Function<AttemptId, Optional<Sandbox>> sandboxFinder) {
+    this.sandboxFinder = sandboxFinder;
+  }
 
   @Override
   public void selectMatching(
@@ -39,10 +49,14 @@ public final class CelConditionEvaluator implements ConditionEvaluator {
             || getCondition(breakpoint.getCondition())
                 .isSatisfied(
                     context.task(),
-                    context.attempt(),
+                    context.attempt().getNumber(),
                     context.exitCode(),
                     context.elapsed(),
-                    context.variables())) {
+                    context.variables(),
+                    sandboxFinder
+                        .apply(context.attempt())
+                        .<AttemptProbe>map(SandboxReader::new)
+                        .orElse(AttemptProbe.NONE))) {
           matching.add(breakpoint);
         }
       } catch (InvalidConditionException | ConditionEvaluationException | RuntimeException e) {

@@ -211,7 +211,7 @@ public final class WorkerNode implements AutoCloseable {
             controlThread,
             links.createPorts(this::applyTopology, this::setLeader, this::extendLease),
             execution,
-            new CelConditionEvaluator());
+            new CelConditionEvaluator(execution::findSandbox));
     links.start(controller);
     controller.start();
     diskStalls.start(controller::setDiskStalled);

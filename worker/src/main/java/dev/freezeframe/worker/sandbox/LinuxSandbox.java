@@ -293,6 +293,11 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
+  public SandboxSpecification getSpecification() {
+    return attacher.getSpecification();
+  }
+
+  @Override
   public void flushLog() {
     outputFiles.log().flush();
   }

@@ -108,6 +108,8 @@ public interface Sandbox {
   /** Describes the calls for which {@link #waitForBlockedCalls} would now wait. */
   List<String> describeBlockedCalls();
 
+  SandboxSpecification getSpecification();
+
   /** Blocks until the log file holds everything that the processes have written so far. */
   void flushLog();
 

@@ -49,9 +49,10 @@ public final class BreakpointDocuments {
           case "after" -> Location.Kind.AFTER;
           case "failure" -> Location.Kind.FAILURE;
           case "timeout" -> Location.Kind.TIMEOUT;
+          case "running" -> Location.Kind.RUNNING;
           default ->
               throw ApiException.createInvalidRequest(
-                  "\"at\" must be before, after, failure, timeout or safepoint:LABEL, but is \""
+                  "\"at\" must be before, running, after, failure, timeout or safepoint:LABEL, but is \""
                       + at
                       + "\"");
         };

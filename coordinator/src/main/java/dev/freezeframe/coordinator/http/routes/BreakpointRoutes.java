@@ -17,6 +17,7 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.BreakpointDeleted;
 import dev.freezeframe.protocol.BreakpointSet;
+import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.User;
@@ -82,6 +83,8 @@ record BreakpointRoutes(CoordinatorService service) implements RouteGroup {
       } catch (InvalidConditionException e) {
         throw ApiException.createInvalidRequest(e.getMessage());
       }
+    } else if (breakpoint.getLocation().getKind() == Location.Kind.RUNNING) {
+      throw ApiException.createInvalidRequest("a breakpoint at \"running\" needs a condition");
     }
     return breakpoint;
   }
