@@ -30,12 +30,17 @@ public final class DebugClient {
 
   /** Merges the stacks of the live tasks that match {@code glob}, or of all if it is null. */
   public MergedBacktrace getMergedBacktrace(
-      String run, @Nullable String glob, Duration timeout, boolean includesBacktraces) {
+      String run,
+      @Nullable String glob,
+      Duration timeout,
+      boolean includesBacktraces,
+      boolean usesGdb) {
     return connection.send(
         ApiCall.get("/v1/runs/{run}/merged-backtrace", run)
             .withQuery("glob", glob)
             .withQuery("timeout_ms", timeout.toMillis())
             .withQuery("backtraces", includesBacktraces)
+            .withQuery("gdb", usesGdb)
             .withServerWait(timeout),
         MergedBacktrace.class);
   }

@@ -25,6 +25,7 @@ public final class BacktraceOptions {
   /** Selects all tasks if {@code glob} is null. */
   public MergedBacktrace mergeStacks(FreezeframeClient client, String run, @Nullable String glob) {
     return new DebugClient(client.getConnection())
-        .getMergedBacktrace(run, glob, timeout, /* includesBacktraces= */ false);
+        .getMergedBacktrace(
+            run, glob, timeout, /* includesBacktraces= */ false, /* usesGdb= */ false);
   }
 }

@@ -211,10 +211,12 @@ final class CoreCommands {
     Optional<String> word = arguments.parseOptions(options);
     if (options.mergesTasks()) {
       return StackTreeText.formatTree(
-          mergeStacks(task -> TaskGlob.matches(word.orElse("*"), task)));
+          mergeStacks(
+              Objects.requireNonNullElse(details.functionStacks(), details.stacks()),
+              task -> TaskGlob.matches(word.orElse("*"), task)));
     }
     String task = getTask(word).task();
-    MergedBacktrace selected = mergeStacks(task::equals);
+    MergedBacktrace selected = mergeStacks(details.stacks(), task::equals);
     return listBacktraces(selected).stream()
         .findFirst()
         .map(BacktraceText::formatBacktrace)
@@ -229,16 +231,16 @@ final class CoreCommands {
                             : selected.unread().getFirst().error())));
   }
 
-  private MergedBacktrace mergeStacks(Predicate<String> isSelected) {
+  private MergedBacktrace mergeStacks(MergedBacktrace saved, Predicate<String> isSelected) {
     StackMerger merger = new StackMerger(/* keepsBacktraces= */ true);
     Set<String> readTasks = new HashSet<>();
-    for (Backtrace backtrace : listBacktraces(details.stacks())) {
+    for (Backtrace backtrace : listBacktraces(saved)) {
       readTasks.add(backtrace.task());
       if (isSelected.test(backtrace.task())) {
         merger.addBacktrace(backtrace);
       }
     }
-    details.stacks().unread().stream()
+    saved.unread().stream()
         .filter(unread -> isSelected.test(unread.task()) && !readTasks.contains(unread.task()))
         .forEach(unread -> merger.addUnreadTask(unread.task(), unread.error()));
     return merger.buildResult(cut.epoch());

@@ -19,7 +19,8 @@ public record CoreDump(Details details, Cut cut) {
   /**
    * What is saved besides the cut.
    *
-   * @param stacks with the unmerged backtraces
+   * @param stacks with gdb's unmerged backtraces
+   * @param functionStacks with the faster ones, which {@code backtrace --all} merges
    * @param logTails by task, for the live and the failed ones
    */
   public record Details(
@@ -28,6 +29,7 @@ public record CoreDump(Details details, Cut cut) {
       RunHistory history,
       TaskList tasks,
       MergedBacktrace stacks,
+      @Nullable MergedBacktrace functionStacks,
       Map<String, LogTail> logTails) {}
 
   /** The end of a log, or why it could not be read. */

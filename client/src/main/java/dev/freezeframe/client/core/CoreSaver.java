@@ -113,16 +113,27 @@ public final class CoreSaver {
 
   private CoreDump.Details collectDetails() throws InterruptedException {
     RunStatus status = client.getStatus(run);
-    MergedBacktrace stacks =
-        new DebugClient(client.getConnection())
-            .getMergedBacktrace(
-                run,
-                /* glob= */ null,
-                MergedBacktrace.DEFAULT_TIMEOUT,
-                /* includesBacktraces= */ true);
+    MergedBacktrace functionStacks = readStacks(/* usesGdb= */ false);
+    MergedBacktrace stacks = readStacks(/* usesGdb= */ true);
     TaskList tasks = client.listTasks(run, TaskQuery.ALL);
     return new CoreDump.Details(
-        Instant.now(), status, client.getHistory(run), tasks, stacks, readLogTails(tasks));
+        Instant.now(),
+        status,
+        client.getHistory(run),
+        tasks,
+        stacks,
+        functionStacks,
+        readLogTails(tasks));
+  }
+
+  private MergedBacktrace readStacks(boolean usesGdb) {
+    return new DebugClient(client.getConnection())
+        .getMergedBacktrace(
+            run,
+            /* glob= */ null,
+            MergedBacktrace.DEFAULT_TIMEOUT,
+            /* includesBacktraces= */ true,
+            usesGdb);
   }
 
   private Map<String, CoreDump.LogTail> readLogTails(TaskList tasks) throws InterruptedException {

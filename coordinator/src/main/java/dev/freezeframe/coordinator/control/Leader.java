@@ -164,7 +164,7 @@ final class Leader {
         List.copyOf(directives.getUnconfirmedWorkers(run)),
         scheduler.createView(run),
         freezes.createStatus(run),
-        pauseExpiry.findResumeTime(run));
+        pauseExpiry.findResumeTimeMs(run));
   }
 
   void stepDown() {

@@ -9,7 +9,6 @@ import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +21,7 @@ import java.util.Set;
  * @param tasksWithDiagnostics tasks that have failed, or have an override, an extra retry or a
  *     suspended or unreaped attempt
  * @param unconfirmedWorkers workers that have not confirmed the current epoch and breakpoints
- * @param resumeTime when this leader will end a timed pause
+ * @param resumeTimeMs the wall time at which this leader will end a timed pause
  */
 public record RunReport(
     RunView run,
@@ -31,7 +30,7 @@ public record RunReport(
     List<WorkerId> unconfirmedWorkers,
     SchedulingView scheduling,
     FreezeStatus freeze,
-    Optional<Instant> resumeTime) {
+    Optional<Long> resumeTimeMs) {
   public List<MissingTask> missingTasks() {
     return freeze.missingTasks();
   }

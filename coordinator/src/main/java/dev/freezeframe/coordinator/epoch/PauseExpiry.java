@@ -10,7 +10,6 @@ import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.ResumeCommand;
 import dev.freezeframe.protocol.RunHeader;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +20,7 @@ public final class PauseExpiry implements StateListener {
   private final Proposals proposals;
   private final ControlThread thread;
   private final LongSupplier wallTimeMs;
-  private final Map<String, Instant> resumeTimesByRun = new HashMap<>();
+  private final Map<String, Long> resumeTimesByRun = new HashMap<>();
 
   public PauseExpiry(Proposals proposals, ControlThread thread, LongSupplier wallTimeMs) {
     this.wallTimeMs = wallTimeMs;
@@ -29,8 +28,8 @@ public final class PauseExpiry implements StateListener {
     this.thread = thread;
   }
 
-  /** Returns when this leader will resume {@code run}. */
-  public Optional<Instant> findResumeTime(Run run) {
+  /** Returns the wall time at which this leader will resume {@code run}. */
+  public Optional<Long> findResumeTimeMs(Run run) {
     return Optional.ofNullable(resumeTimesByRun.get(run.getId()));
   }
 
@@ -39,8 +38,7 @@ public final class PauseExpiry implements StateListener {
     PauseDetails pause = run.getHeader().getPause();
     if (pause.hasTtlMs()) {
       thread.schedule(Duration.ofMillis(pause.getTtlMs()), () -> resumeRun(run, pause));
-      resumeTimesByRun.put(
-          run.getId(), Instant.ofEpochMilli(wallTimeMs.getAsLong() + pause.getTtlMs()));
+      resumeTimesByRun.put(run.getId(), wallTimeMs.getAsLong() + pause.getTtlMs());
     } else {
       resumeTimesByRun.remove(run.getId());
     }

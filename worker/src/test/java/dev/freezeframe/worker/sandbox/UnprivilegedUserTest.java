@@ -32,7 +32,7 @@ class UnprivilegedUserTest {
   private static final int NOBODY_ID = 65534;
   private static final Pattern REQUIRED_CLASS_PATH_ENTRY =
       Pattern.compile(
-          "classes$|freezeframe-|junit|opentest4j|assertj|awaitility|hamcrest|slf4j-api|protobuf-java");
+          "classes$|freezeframe-|junit|opentest4j|assertj|awaitility|hamcrest|slf4j-api|protobuf-java|guava|failureaccess");
 
   private Optional<Path> cgroup = Optional.empty();
 

@@ -26,6 +26,7 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +96,7 @@ public final class StatusBuilder {
         summary.pausedBy(),
         pause.getReason().isEmpty() ? null : pause.getReason(),
         pause.hasTtlMs() ? pause.getTtlMs() : null,
-        report.resumeTime().orElse(null),
+        report.resumeTimeMs().map(Instant::ofEpochMilli).orElse(null),
         header.hasSteppingTask() ? getTaskName(header.getSteppingTask()) : null,
         listFailures(),
         listOverrides(),

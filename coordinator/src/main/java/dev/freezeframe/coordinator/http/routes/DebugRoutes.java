@@ -98,7 +98,8 @@ public final class DebugRoutes implements RouteGroup {
                 rpcClient,
                 report,
                 Duration.ofMillis(timeoutMs),
-                exchange.getBooleanParameter("backtraces"))
+                exchange.getBooleanParameter("backtraces"),
+                exchange.getBooleanParameter("gdb"))
             .collectStacks(glob, Futures.await(coordinator.getWorkers()));
     if (Futures.await(coordinator.getRun(run)).header().getEpoch() != result.epoch()) {
       throw new ApiException(

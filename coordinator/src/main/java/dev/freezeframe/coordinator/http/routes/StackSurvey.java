@@ -46,11 +46,16 @@ final class StackSurvey {
   private final long deadlineNanos;
   private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALLS);
 
-  StackSurvey(RpcClient rpcClient, RunReport report, Duration timeout, boolean keepsBacktraces) {
+  StackSurvey(
+      RpcClient rpcClient,
+      RunReport report,
+      Duration timeout,
+      boolean keepsBacktraces,
+      boolean usesGdb) {
     this.rpcClient = rpcClient;
     this.report = report;
     this.merger = new StackMerger(keepsBacktraces);
-    this.method = keepsBacktraces ? DebugMethods.BACKTRACE : DebugMethods.FUNCTION_BACKTRACE;
+    this.method = usesGdb ? DebugMethods.BACKTRACE : DebugMethods.FUNCTION_BACKTRACE;
     this.deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 

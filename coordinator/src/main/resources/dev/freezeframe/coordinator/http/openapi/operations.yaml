@@ -265,6 +265,7 @@ operations:
       glob: {description: Selects the tasks. All by default.}
       timeout_ms: {type: integer, default: 60000, description: Tasks that are not read by then are named.}
       backtraces: {type: boolean, default: false, description: Adds the unmerged stacks.}
+      gdb: {type: boolean, default: false, description: Uses gdb. That is slower and adds arguments and lines.}
     reply: task.MergedBacktrace
   POST /v1/runs/{run}/exec:
     id: executeCommand
