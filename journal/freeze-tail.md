@@ -31,3 +31,7 @@ A single machine answered the broadcast in 3 ms at p50, 32 at p99, 64 at p99.9 a
 about 60 ms at the median and over 110 at p99, before any process has stopped. Four machines gave 77 of the 88 replies of over 60 ms, and their hosts withheld 6 to 23% of their CPU time, against a median of 5%.
 
 **Wrong guess: the workers' bulk threads starve the tunnel.** Each machine drew nice 0 or 10 for them every 2 s. With 10 the same percentiles were 3, 29, 54 and 102 ms, which is not worth a priority inversion in the JVM.
+
+## With the code locked
+
+**Question.** Do the slow confirmations end, also when two of the disks are throttled? And do linked outputs and moves work under this load, before the full size is borrowed?
