@@ -35,3 +35,14 @@ about 60 ms at the median and over 110 at p99, before any process has stopped. F
 ## With the code locked
 
 **Question.** Do the slow confirmations end, also when two of the disks are throttled? And do linked outputs and moves work under this load, before the full size is borrowed?
+
+Sixteen other machines of the same kind, with the disks of two limited to 80 MiB/s and 300 operations per second. One run, with a breakpoint held for 10 s. No attempt was discarded.
+
+| Milliseconds | Samples | p50 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Freeze from a pause | 242 | 51 | 143 | 145 |
+| Its slowest confirmation | 242 | 9 | 73 | 89 |
+| Freeze from the breakpoint | 1 | 209 | | |
+| Bare broadcast | 612 | 22 | 147 | 283 |
+
+The freeze's tail is now that of the network. The stop of a slow `execve` was changed between these runs too, so this is not the lock's gain alone.
