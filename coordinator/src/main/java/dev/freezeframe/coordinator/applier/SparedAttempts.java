@@ -6,7 +6,6 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.SourceReplacement;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -40,11 +39,12 @@ final class SparedAttempts {
 
   /** Adds the paths of {@code sources} to those of {@code tasks} that are still live. */
   static void markAttempts(Run run, BitSet tasks, SourceReplacement sources) {
-    Path buildDirectory =
-        Path.of(run.getGraph().getPlan().getSettings().getWorkspace().getBuildDirectory());
+    String buildDirectory =
+        run.getGraph().getPlan().getSettings().getWorkspace().getBuildDirectory();
     List<String> paths =
         sources.getSaved().getBundle().getEntriesList().stream()
-            .map(entry -> buildDirectory.resolve(entry.getPath()).normalize().toString())
+            .map(FileEntry::getPath)
+            .map(path -> path.startsWith("/") ? path : buildDirectory + "/" + path)
             .toList();
     // A duplicate has the old files too, and could become the current attempt without a mark.
     SpeculationManager.discardDuplicates(run, tasks::get);
