@@ -107,6 +107,7 @@ final class LinuxSandbox implements Sandbox {
   private Optional<CompletableFuture<Boolean>> clockPreparation = Optional.empty();
   private boolean startRequested;
   private boolean killRequested;
+  private boolean killedByWatchdog;
   private int pendingThawCount;
   private volatile boolean needsThaw;
 
@@ -743,7 +744,7 @@ final class LinuxSandbox implements Sandbox {
 
   /** The exit is reported only after the log has been written, for which no freeze may wait. */
   private void confirmStopAfterExit() {
-    if (phase == Phase.EXITED && !killRequested) {
+    if (phase == Phase.EXITED && !killRequested && !killedByWatchdog) {
       stopListener.ifPresent(StopListener::onStopped);
       stopListener = Optional.empty();
     }
@@ -801,14 +802,12 @@ final class LinuxSandbox implements Sandbox {
       LOGGER.warn("Cannot release the resources of a sandbox", e);
     }
     // The wait status proves nothing: a shell can outlive a killed child and exit with any code.
-    boolean killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
+    killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
     supervisor.getTags().releaseTag(tag);
     supervisor.removeSandbox(this);
     recordInterruption();
     heldCallStop.setCallHeld(false);
-    if (!killedByWatchdog) {
-      confirmStopAfterExit();
-    }
+    confirmStopAfterExit();
     outputFiles
         .log()
         .completeLog(

@@ -15,6 +15,9 @@ final class ClockStop {
 
   boolean confirmed;
 
+  /** Whether the threads that have not trapped only lack a CPU, as they would without the stop. */
+  boolean starved;
+
   /** Present once the stop is certain to be hidden. */
   Optional<Suspension> suspension = Optional.empty();
 

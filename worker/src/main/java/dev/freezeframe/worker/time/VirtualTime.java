@@ -253,6 +253,11 @@ public final class VirtualTime {
     }
   }
 
+  /** Records whether only a slow machine has kept the current stop from being confirmed. */
+  public void setStarved(boolean starved) {
+    currentStop.orElseThrow().starved = starved;
+  }
+
   /** Reports what the current stop cannot hide if it ends now. */
   public void reportExposure(List<StoppedProcess> processes) {
     ClockStop stop = currentStop.orElseThrow();
@@ -260,8 +265,9 @@ public final class VirtualTime {
         .ifPresent(threadId -> leaks.reportLeak(threadId, "has run on under a debugger"));
     long totalNanos = exposedNanos + stop.getLengthNanos();
     if (stop.findExposure().isEmpty()) {
-      if (stop.suspension.map(Suspension::getVisibleNanos).orElseGet(stop::getLengthNanos)
-          > TOLERANCE.toNanos()) {
+      if ((stop.confirmed || !stop.starved)
+          && stop.suspension.map(Suspension::getVisibleNanos).orElseGet(stop::getLengthNanos)
+              > TOLERANCE.toNanos()) {
         leaks.reportVisibleStop(
             stop.confirmed
                 ? "a timer expired before the worker could disarm it"

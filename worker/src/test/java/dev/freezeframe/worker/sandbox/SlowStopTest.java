@@ -351,6 +351,12 @@ class SlowStopTest {
       waitUntil(
           () -> Files.exists(task.directory().resolve(readyFileName)) || task.exit().isDone());
       assumeTrue(!task.exit().isDone(), "FUSE cannot be mounted");
+      // The server can have read a request before its sender has gone to sleep.
+      waitUntil(
+          () ->
+              !readyFileName.equals("heartbeat")
+                  || task.sandbox().listProcesses().stream()
+                      .noneMatch(found -> found.state() == 'R'));
       return task;
     }
   }

@@ -72,6 +72,10 @@ class WatchdogTest {
       stoppedTask.stopSandbox();
       fixture.feedWatchdog(Duration.ofMillis(10));
       assertThat(runningTask.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+      var listener = new RecordingListener();
+      runningTask.sandbox().requestStop(listener);
+      stoppedTask.stopSandbox();
+      assertThat(listener.events).as("the reports of a killed task's stop").isEmpty();
 
       stoppedTask.sandbox().thaw();
       TestTask lateTask = fixture.launchTask(HEARTBEAT_LOOP);
