@@ -221,7 +221,9 @@ final class Stop {
         !fallback.isStopInEffect(process, status)
             && !status.hasState('D')
             && !hooks.isRetained(thread.id);
-    if (!handover.isLeftToDebugger(process)) {
+    // The fallback wakes a thread inside exec, where it can sleep again and so block a seize.
+    boolean isWokenInExec = thread.inExec && fallback.hasAffected(process) && status.hasState('R');
+    if (!handover.isLeftToDebugger(process) && !isWokenInExec) {
       handover.beginSeize(thread);
       if (tree.trySeize(thread)) {
         return false;
