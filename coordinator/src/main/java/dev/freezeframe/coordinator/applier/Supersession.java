@@ -179,11 +179,7 @@ public final class Supersession {
       long nowMs = cluster.getRunningTimeMs(run);
       AttemptState.Builder superseded =
           removeOutputs(
-              attempt.toBuilder()
-                  .clearSandboxRetained()
-                  .clearUncommittedInputs()
-                  .clearSuspended()
-                  .clearReplacedSources());
+              attempt.toBuilder().clearSandboxRetained().clearUncommittedInputs().clearSuspended());
       if (run.hasSuspendedTasks()
           && !state.getRevalidation().getChecksReads()
           && (state.getPhase() == TaskState.Phase.SUCCEEDED || TaskStates.isStale(state))) {

@@ -11,7 +11,6 @@ import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
-import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.io.IOException;
@@ -77,11 +76,7 @@ record HostRevalidator(RunFiles files, HostComparer hostComparer) {
   }
 
   private boolean keepsEarlierResult(Verdict verdict) {
-    TaskState state = files.getRun().tasks().get(verdict.getAttempt().getTask());
-    // A result that has only outlived a source is as new as a fresh one.
-    if (TaskStates.isFresh(state)
-        || (state.getRevalidation().getChecksReads()
-            && state.getRevalidation().getStale().getReplacedSourcesCount() > 0)) {
+    if (TaskStates.isFresh(files.getRun().tasks().get(verdict.getAttempt().getTask()))) {
       return false;
     }
     return verdict.getDecided().getDecision() == Explanation.Decision.RESTORED

@@ -47,10 +47,7 @@ public final class VerdictFinder {
               .build();
         }
       }
-      TaskState state = run.tasks().get(task);
-      boolean checksReads =
-          state.getRevalidation().getChecksReads()
-              && (state.hasOverride() || edge.getIsSequential());
+      boolean checksReads = run.tasks().get(task).getRevalidation().getChecksReads();
       if (checksReads && !edge.getIsSequential()) {
         Set<String> observedPaths = UnorderedReads.loadObservedPaths(files, task);
         AddedInputs missing = UnorderedReads.findMissingInputs(run, task, observedPaths);

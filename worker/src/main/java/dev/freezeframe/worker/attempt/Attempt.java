@@ -224,7 +224,6 @@ public final class Attempt {
       ports.endpoint().checkClock();
     }
     if (stage == Stage.EXECUTING && mayAdvance()) {
-      killReaderOfReplacedSource();
       clock
           .sampleActivity(ports.endpoint().getReceiveWaitNanos(), ports.endpoint().isPolling())
           .ifPresent(this::setActivity);
@@ -306,14 +305,6 @@ public final class Attempt {
     freeze.reconcileDesiredState(goal, getProcesses());
     goalExecutes = goal instanceof FreezeControl.Execute;
     updateClock();
-  }
-
-  /** The leader would discard its result, and the old file may make the command hang. */
-  private void killReaderOfReplacedSource() {
-    if (assignment.getReplacedSourcesCount() > 0
-        && ports.execution().mayHaveAccessed(assignment.getReplacedSourcesList())) {
-      ports.execution().killProcesses();
-    }
   }
 
   private void onFreezeProgress() {
@@ -446,8 +437,6 @@ public final class Attempt {
     Termination.Cause cause = termination.orElseThrow().getCause();
     return cause == Termination.Cause.LOST
         || cause == Termination.Cause.DISTURBED
-        // The leader repeats such a failure with the new sources.
-        || (cause != Termination.Cause.SUCCESS && assignment.getReplacedSourcesCount() > 0)
         || breakpoints.evaluateBreakpoints(
             location ->
                 location.getKind() == Location.Kind.AFTER

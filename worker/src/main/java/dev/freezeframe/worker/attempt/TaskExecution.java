@@ -81,13 +81,6 @@ public interface TaskExecution {
   /** Reports that a process has given up a call of the task API. Any thread may call it. */
   default void recordAbandonedCall() {}
 
-  /**
-   * Returns whether the command is seen to access one of the absolute paths, or is not observed.
-   */
-  default boolean mayHaveAccessed(List<String> paths) {
-    return false;
-  }
-
   /** Kills every process, stopped or not, and keeps the files. */
   void killProcesses();
 

@@ -186,11 +186,6 @@ final class AttemptExecution implements TaskExecution {
   }
 
   @Override
-  public boolean mayHaveAccessed(List<String> paths) {
-    return sandbox.isPresent() && steps.mayHaveAccessed(paths);
-  }
-
-  @Override
   public void killProcesses() {
     sandbox.ifPresent(Sandbox::kill);
   }

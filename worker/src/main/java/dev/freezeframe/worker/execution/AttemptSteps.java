@@ -189,13 +189,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     execGuard.admitExec(linkedOutputs::separateFiles);
   }
 
-  /** Any thread may call this after the launch. */
-  boolean mayHaveAccessed(List<String> paths) {
-    return findRecorder()
-        .map(recorder -> recorder.getAccessedPaths().mayContainAny(paths))
-        .orElse(true);
-  }
-
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
     Termination termination = applyFullDisk(applyBrokenDisk(checkTermination(reported)));

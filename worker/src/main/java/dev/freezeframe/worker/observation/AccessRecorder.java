@@ -59,7 +59,6 @@ public final class AccessRecorder implements SystemCallHandler {
   private final DirectoryCopyUp copyUp;
   private final WorkingDirectoryCache workingDirectory = new WorkingDirectoryCache();
   private final ExistenceTests existenceTests = new ExistenceTests();
-  private final AccessedPaths accessedPaths = new AccessedPaths();
   private final PurityMonitor purity = new PurityMonitor();
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
@@ -105,10 +104,6 @@ public final class AccessRecorder implements SystemCallHandler {
   /** Returns one of the {@link HiddenReads}, once observations have been collected. */
   public Optional<String> findHiddenRead() {
     return hiddenRead;
-  }
-
-  public AccessedPaths getAccessedPaths() {
-    return accessedPaths;
   }
 
   @Override
@@ -263,7 +258,6 @@ public final class AccessRecorder implements SystemCallHandler {
 
     if (failure.isPresent() && incompletenessReason.isEmpty()) {
       incompletenessReason = failure;
-      accessedPaths.markIncomplete();
     }
   }
 
@@ -341,7 +335,6 @@ public final class AccessRecorder implements SystemCallHandler {
     for (FileAccess decoded : CallDecoder.decodeCall(call, arguments)) {
       FileAccess access = existenceTests.classifyAccess(decoded, listener.getThreadId());
       if (accesses.putIfAbsent(access, FileAccess.Lookup.SKIPPED) == null) {
-        accessedPaths.addPath(access.path());
         purity.inspectAccess(access, arguments.root());
         mayHaveCreatedLink |=
             access.operation() == Operation.CREATE_LINK || access.operation() == Operation.MOVE;
