@@ -81,9 +81,15 @@ CPU seconds for 1 GiB on ext4 with large folios, from a C program on a loaded VM
 
 `O_DIRECT` would save about 0.1 s per GB of a replica that is read once, and block a carrier thread for each write. It was rejected again.
 
-A page that a VM touches for the first time costs far more: clearing pages took 1.6 s in one profile of 3.3 GB and 0.2 s in another. Two changes therefore keep the cache small. **Neither was
-timed**, since this machine has memory to spare and the local runs end before the scrubber's second pass.
+A page that the VM has not used lately costs far more. In 15 s of a nightly on 16 VMs whose memory had been touched beforehand, one machine's workers spent 1.6 of their 12 CPU s clearing pages and 0.08 s copying into them, and its tasks
+cleared pages for another 2.2 s. Freed pages are reused, so these changes keep the cache small:
 
 - A producer drops an output whose only consumer has the replica. That is about half of the nightly's bytes.
+- A consumer drops or deletes such an input after its success. Doing so right after the copy was rejected, because a restart at a breakpoint would then read the disk or fetch again.
+- A producer drops a final output after 10 s. Doing so at once was rejected, because a short run's download follows immediately.
 - The scrubber's interval followed the store's size at the previous pass, which is zero on a new worker. So each worker read all its pinned blobs again from second 32 of a build, at 32 MiB/s.
   The interval now follows the current size.
+
+After a local nightly of 3.3 GB, the stores had 7.1 GB in the page cache at 817b4cac, 5.7 GB with the first change and linked outputs, and 3.6 GB with the next two (one run each).
+**The gain in CPU time was not measured**, since this machine's pages have all been touched and the local runs end before the scrubber's second pass.
+A limit on all cached blobs was rejected: on a machine with warm memory it would only add disk reads.

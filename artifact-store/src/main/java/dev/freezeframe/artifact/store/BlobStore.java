@@ -337,6 +337,34 @@ public final class BlobStore implements BlobSource {
     }
   }
 
+  /** Writes a large blob back, and frees its clean pages. */
+  public void dropCachedPages(Digest digest) {
+    try {
+      if (!isSmall(digest.getSizeBytes())) {
+        fileAdvisor.applyAdvice(
+            getBlobFile(digest), digest.getSizeBytes(), FileAdvisor.Advice.WRITE_BACK_AND_DROP);
+      }
+    } catch (IOException _) {
+      // The next read or audit reports a missing file.
+    }
+  }
+
+  /**
+   * Frees the memory of a large blob that nothing is expected to read again. A cache entry is
+   * deleted, which may also spare its write-back.
+   */
+  public void releaseBlob(Digest digest) {
+    try {
+      if (index.isReferenced(digest)
+          || (int) Files.getAttribute(getBlobFile(digest), "unix:nlink") > 1) {
+        dropCachedPages(digest);
+      }
+      evictBlob(digest);
+    } catch (IOException _) {
+      // The blob is absent, or stays until the next eviction.
+    }
+  }
+
   /** Deletes the blob unless it is reserved or pinned. */
   void evictBlob(Digest digest) throws IOException {
     if (deleteBlobIf(digest, () -> index.isEvictable(digest))) {

@@ -150,22 +150,11 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
     return pinBundle(bundle).toBuilder().addHolders(replica.awaitReceipt()).build();
   }
 
-  /** Frees the page cache of the large blobs, which a pin has written. */
+  /**
+   * Frees the page cache of the large blobs, which a pin has written. May follow {@link #close}.
+   */
   public void dropCachedPages() {
-    for (Digest digest : blobs) {
-      if (!BlobStore.isSmall(digest.getSizeBytes())) {
-        try {
-          store
-              .getFileAdvisor()
-              .applyAdvice(
-                  store.getBlobFile(digest),
-                  digest.getSizeBytes(),
-                  FileAdvisor.Advice.WRITE_BACK_AND_DROP);
-        } catch (IOException _) {
-          // The next read or audit reports a missing file.
-        }
-      }
-    }
+    blobs.forEach(store::dropCachedPages);
   }
 
   @Override

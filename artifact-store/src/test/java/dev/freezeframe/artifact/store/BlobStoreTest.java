@@ -56,6 +56,32 @@ class BlobStoreTest {
   }
 
   @Test
+  void releaseDeletesACacheEntryAndDropsOnlyThePagesOfFilesThatRemain(@TempDir Path root)
+      throws IOException {
+    List<Path> droppedFiles = new ArrayList<>();
+    BlobStore own =
+        BlobStore.open(
+            root.resolve("own"), Long.MAX_VALUE / 2, (file, _, _) -> droppedFiles.add(file));
+    try (Reservation reservation = own.createReservation()) {
+      Digest reserved = own.addContent(ByteString.copyFrom(new byte[100_000]), reservation);
+      Digest cached;
+      Digest linked;
+      try (Reservation temporary = own.createReservation()) {
+        cached = own.addContent(ByteString.copyFrom(new byte[100_001]), temporary);
+        linked = own.addContent(ByteString.copyFrom(new byte[100_002]), temporary);
+      }
+      Files.createLink(root.resolve("other-store"), own.getBlobFile(linked));
+
+      List.of(reserved, cached, linked).forEach(own::releaseBlob);
+
+      assertThat(List.of(reserved, cached, linked))
+          .filteredOn(own::containsBlob)
+          .containsExactly(reserved);
+      assertThat(droppedFiles).containsExactly(own.getBlobFile(reserved), own.getBlobFile(linked));
+    }
+  }
+
+  @Test
   void discardsAndReportsACorruptPinnedBlob() throws IOException {
     Digest digest = pinBlob("bundle", LARGE_BYTES);
     Files.write(store.getBlobFile(digest), new byte[LARGE_BYTES]);

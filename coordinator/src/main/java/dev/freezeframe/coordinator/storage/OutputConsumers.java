@@ -1,7 +1,11 @@
 package dev.freezeframe.coordinator.storage;
 
+import dev.freezeframe.artifact.transfer.ReplicaSelector;
+import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ArtifactInput;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.OutputUse;
 import java.util.List;
 import java.util.OptionalInt;
@@ -17,6 +21,21 @@ final class OutputConsumers {
     return graph.getDependentCount(producer) == 0
         ? OutputUse.OUTPUT_USE_FINAL
         : OutputUse.OUTPUT_USE_INTERMEDIATE;
+  }
+
+  /** Returns the large files of those producers whose only dependent is {@code consumer}. */
+  static List<Digest> listUnsharedInputs(RunView run, int consumer) {
+    TaskGraph graph = run.graph();
+    return graph.hasSharedWorkspace() || graph.hasHighFanIn(consumer)
+        ? List.of()
+        : graph
+            .getDependencies(consumer)
+            .filter(producer -> graph.getDependentCount(producer) == 1)
+            .mapToObj(producer -> run.tasks().get(producer).getCurrent().getResult().getSaved())
+            .flatMap(saved -> saved.getBundle().getEntriesList().stream())
+            .map(FileEntry::getFile)
+            .filter(file -> file.getSizeBytes() >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES)
+            .toList();
   }
 
   /**

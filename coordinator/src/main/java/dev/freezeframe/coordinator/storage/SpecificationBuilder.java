@@ -61,6 +61,7 @@ final class SpecificationBuilder {
     PrivateInputs.listInputs(run, task)
         .forEach(input -> specification.addInputs(handles.createHandle(input)));
     addRoots(task);
+    specification.addAllUnsharedInputs(OutputConsumers.listUnsharedInputs(run, task));
     return specification.addAllWorkers(handles.listWorkers()).build();
   }
 

@@ -69,6 +69,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final LinkedOutputs linkedOutputs;
   private boolean isSender;
   private boolean hasFailed;
+  private boolean hasSucceeded;
   private boolean resultDescribesLog;
   private OptionalLong initialWritebackErrorCount = OptionalLong.empty();
   private long launchNanos = System.nanoTime();
@@ -291,6 +292,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
     resultDescribesLog = result.getTermination().getCause() != Termination.Cause.LOST;
     if (Terminations.isSuccess(result.getTermination())) {
+      hasSucceeded = true;
       diskContention.forgetShortages(attempt);
     } else if (result.getTermination().getCause() != Termination.Cause.LOST
         && !result.getTermination().getDiskFull()) {
@@ -389,6 +391,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
     storage.getLogs().archiveLog(log, /* archivesEmptyLog= */ !resultDescribesLog);
     failedSandboxes.releaseFiles(attempt, this);
+    if (hasSucceeded) {
+      specification.getUnsharedInputsList().forEach(storage.getStore()::releaseBlob);
+    }
   }
 
   @Override

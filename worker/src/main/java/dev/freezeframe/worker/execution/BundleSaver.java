@@ -18,6 +18,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -39,6 +42,10 @@ final class BundleSaver {
 
   private static final Duration SPARE_PEERS_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MAX_SPARE_PEERS_AGE = Duration.ofSeconds(10);
+
+  /** A short run's download follows its last save, and finds the pages still cached. */
+  private static final Executor FINAL_PAGE_EXPIRY =
+      CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS, Thread::startVirtualThread);
 
   private final BlobStore store;
   private final PinnedBundles pins;
@@ -116,6 +123,9 @@ final class BundleSaver {
         if (consumer.equals(Optional.of(peer))) {
           // The only reader has its own copy, and these pages would displace useful ones.
           writer.dropCachedPages();
+        } else if (hints.outputUse() == OutputUse.OUTPUT_USE_FINAL
+            && hints.estimatedBytes() >= ReplicaSelector.MIN_LARGE_UPLOAD_BYTES) {
+          FINAL_PAGE_EXPIRY.execute(writer::dropCachedPages);
         }
         return saved;
       } catch (RpcException e) {
