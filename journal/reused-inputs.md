@@ -18,11 +18,14 @@ Every attempt copied and hashed all of its inputs. Tasks that declared one tree 
 | Compare every ctime | Grows with the tree: an estimated 20 ms for 20,000 files, as much as the rest of a task. It also has to wait for the coarse clock. |
 | inotify on the directories | Unsound. `ln tree/a other/b; echo >> other/b; rm -r other` sends the directory of `a` no event. |
 | inotify on every inode | Sound, but 12 copies take 240,000 of the watches that the tasks' own programs need. |
-| fanotify on every inode | Chosen. It has a limit of its own, and needs no root from Linux 5.13. |
+| fanotify on every inode | Chosen. It has a limit of its own, and needs no root. |
 
 **Wrong guess** of the first design: that such a detector misses writes through a mapping. There is no event for the write, but there is one for the
-last close of a file that was open for writing. That close precedes the end of the sandbox, unless the task has passed the open file to something outside it.
-An overlay that a task mounts, and `chattr`, cause events on the tested kernel, but not on all older ones.
+last close of a file that was open for writing. **Wrong guess** of the second: that this close precedes the end of the sandbox. A task can pass the open file to a process
+of the host, whose writes then reached the next task. The marks now report opens too, and the worker takes a lease on each opened file, which the kernel refuses while it is open elsewhere.
+Counting opens and closes would not do, because the kernel merges equal events.
+
+Reuse needs Linux 6.5, since earlier kernels do not report all writes through an overlay that a task mounts. `chattr` causes an event on the tested kernel (7.3); no other was tested.
 
 ## How many copies
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Unlike inotify watches, its marks do not count against a limit that tasks need. Thread-safe.
  */
 public final class InodeEvents implements AutoCloseable {
-  /** {@code FAN_ACCESS | FAN_CLOSE_NOWRITE | FAN_OPEN}. */
-  public static final int READ = 0x31;
+  /** {@code FAN_OPEN}. */
+  public static final int OPENED = 0x20;
 
   /**
    * {@code FAN_MODIFY | FAN_ATTRIB | FAN_CLOSE_WRITE}. A new or deleted name changes the link
@@ -63,8 +64,12 @@ public final class InodeEvents implements AutoCloseable {
   private static final int MAX_HANDLE_BYTES = 128;
 
   private static final int BUFFER_BYTES = 64 * 1024;
+  private static final int MAX_EVENT_BYTES = HANDLE_OFFSET + HANDLE_HEADER_BYTES + MAX_HANDLE_BYTES;
 
-  /** A watch takes about 70 bytes of the heap. */
+  /** The kernel merges the queued events of an inode, so a loop of writes causes few. */
+  private static final long READ_INTERVAL_NANOS = 1_000_000;
+
+  /** A watch takes about 150 bytes of the heap. */
   private static final long MAX_WATCH_COUNT = Runtime.getRuntime().maxMemory() / 1024;
 
   private static final long OWN_PID = ProcessHandle.current().pid();
@@ -80,9 +85,6 @@ public final class InodeEvents implements AutoCloseable {
   private final MemorySegment buffer = Arena.ofAuto().allocate(BUFFER_BYTES, Long.BYTES);
   private final Map<Long, Listener> listenersByInodeId = new ConcurrentHashMap<>();
 
-  /** Kernels before 6.5 refuse the flag, and some file systems have no handles without it. */
-  private volatile int handleFlags = AT_HANDLE_FID;
-
   private InodeEvents(Descriptor group) throws ErrnoException {
     this.group = group;
     this.loop = new EventLoop("inode-events", /* favored= */ false);
@@ -90,6 +92,10 @@ public final class InodeEvents implements AutoCloseable {
 
   /** Returns nothing unless the kernel reports the change of a new file in {@code directory}. */
   public static Optional<InodeEvents> tryOpen(Path directory) {
+    // Earlier kernels do not report every access through an overlay, which any task can mount.
+    if (!KernelVersion.isAtLeast("6.5")) {
+      return Optional.empty();
+    }
     long number = SystemCall.FANOTIFY_INIT.tryInvoke(GROUP_FLAGS | FAN_UNLIMITED_QUEUE);
     Descriptor group = new Descriptor(-1);
     InodeEvents events = null;
@@ -98,7 +104,7 @@ public final class InodeEvents implements AutoCloseable {
       events = new InodeEvents(group);
       events.checkDelivery(directory);
       // Without root the queue has 16,384 events, fewer than the deletion of one tree can cause.
-      events.loop.watchReadable(group, events::deliverEvents);
+      events.loop.watchReadable(group, events::drainQueue);
       return Optional.of(events);
     } catch (IOException e) {
       LOGGER.warn("Cannot use fanotify in {}: {}", directory, e.getMessage());
@@ -106,6 +112,11 @@ public final class InodeEvents implements AutoCloseable {
       group.close();
       return Optional.empty();
     }
+  }
+
+  private void drainQueue() {
+    deliverEvents();
+    LockSupport.parkNanos(READ_INTERVAL_NANOS);
   }
 
   private void checkDelivery(Path directory) throws IOException {
@@ -158,19 +169,12 @@ public final class InodeEvents implements AutoCloseable {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment handle = arena.allocate(HANDLE_HEADER_BYTES + MAX_HANDLE_BYTES, Long.BYTES);
       handle.set(JAVA_INT, 0, MAX_HANDLE_BYTES);
-      int flags = handleFlags;
-      long result =
-          SystemCall.NAME_TO_HANDLE_AT.tryInvoke(
-              Descriptor.AT_FDCWD,
-              arena.allocateFrom(path.toString(), UTF_8).address(),
-              handle.address(),
-              arena.allocate(JAVA_LONG).address(),
-              flags);
-      if (result == -ErrnoException.EINVAL && flags != 0) {
-        handleFlags = 0;
-        return readInodeId(path);
-      }
-      SystemCall.NAME_TO_HANDLE_AT.checkResult(result);
+      SystemCall.NAME_TO_HANDLE_AT.invoke(
+          Descriptor.AT_FDCWD,
+          arena.allocateFrom(path.toString(), UTF_8).address(),
+          handle.address(),
+          arena.allocate(JAVA_LONG).address(),
+          AT_HANDLE_FID);
       return hashHandle(handle);
     }
   }
@@ -183,8 +187,10 @@ public final class InodeEvents implements AutoCloseable {
 
   /** Returns once the listeners have received every event that precedes this call. */
   public synchronized void deliverEvents() {
-    while (true) {
-      long byteCount = SystemCall.READ.tryInvoke(group.getNumber(), buffer.address(), BUFFER_BYTES);
+    long byteCount = BUFFER_BYTES;
+    // A short read has emptied the queue. While a task causes events, EAGAIN may never occur.
+    while (byteCount > BUFFER_BYTES - MAX_EVENT_BYTES) {
+      byteCount = SystemCall.READ.tryInvoke(group.getNumber(), buffer.address(), BUFFER_BYTES);
       if (byteCount <= 0) {
         if (byteCount != -ErrnoException.EAGAIN) {
           reportLostEvents();

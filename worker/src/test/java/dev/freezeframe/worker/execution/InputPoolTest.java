@@ -121,6 +121,40 @@ class InputPoolTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "f = open('tree/sub/first', 'r+b'); m = mmap.mmap(f.fileno(), 0); f.close(); m[0] = 0",
+        "f = open('tree/file'); fcntl.flock(f, fcntl.LOCK_EX); open('tree/file').close()"
+      })
+  void refusesACopyWithAFileThatIsStillOpen(String statements) throws Exception {
+    InputPool.Copy copy = writeWatchedCopy(TREE);
+    Process holder =
+        new ProcessBuilder(
+                "python3",
+                "-uc",
+                "import fcntl, mmap, sys; " + statements + "; print('open'); sys.stdin.read()")
+            .directory(root.resolveSibling("").toFile())
+            .start();
+    try {
+      assertThat(holder.inputReader().readLine()).isEqualTo("open");
+
+      assertThat(copy.files().isUnchanged(root)).isFalse();
+      assertThat(pool.tryReleaseCopy(copy, root)).isFalse();
+    } finally {
+      holder.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void keepsASingleFileThatWasRead() throws Exception {
+    InputPool.Copy copy = writeWatchedCopy(createFile("tree"));
+
+    runScript("cat tree");
+
+    assertThat(pool.tryReleaseCopy(copy, root)).isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"sub/first", "sub/added"})
   void deletesACopyThatWasChangedWhileIdle(String path) throws Exception {
     InputPool.Copy copy = writeWatchedCopy(TREE);
