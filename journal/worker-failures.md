@@ -20,7 +20,7 @@ At 817b4cac:
 | When is a worker known to be dead? | A refused connection, which a firewall can produce while the tasks execute. | Its own report after it has killed its tasks, or a successor. |
 | When does a producer run again? | At once: a restart of all workers would rerun every final output, and a rerun discards running consumers. | After waiting as long as the rerun costs, from 10 s to the grace period. |
 | What does a leaving worker copy? | Everything, as a drain does: each restart would move a whole disk. | Only what no other worker can serve. |
-| Does a result count during the handover? | Yes, as at first. A model reviewer sent SIGTERM to a worker and its tasks, as a shutdown outside our unit does, and the run failed with signal 15. A trap could also exit with 0 and a partial output. | No. The attempt is lost, as it was when the worker exited at once. |
+| Does a result count during the handover? | Yes, as at first. A model tester sent SIGTERM to a worker and its tasks, as a shutdown outside our unit does, and the run failed with signal 15. A trap could also exit with 0 and a partial output. | No. The attempt is lost, as it was when the worker exited at once. |
 | How is speed measured? | Durations against estimates, which default to 1 s, or against a task's group, whose p99 is twelve times its median. | Stolen CPU time, the worker's missed timers, and the rate of large saves. |
 
 An exit at first counted as absence for the scheduler too. A restart by SIGTERM could then have restarted receivers for memory, which the lease's 15 s had prevented. It now counts as reconnecting for that long.

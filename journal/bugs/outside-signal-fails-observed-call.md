@@ -12,7 +12,7 @@
   read their handlers' flags back, and `siginterrupt` could not be told from restoring a saved handler.
 - **Fix:** `InterruptedCalls` restarts the call in the signal frame. It replaces the lists of programs, of signals and of the 15 calls that can cause one.
 - **Cost:** One round trip for each signal handler that returns.
-- **Found by a model reviewer:** Two failed calls went unnoticed. A nested handler's return consumed the gap, so gaps are now counted for each frame address. And `xor r8d, r8d`
+- **Found by a model tester:** Two failed calls went unnoticed. A nested handler's return consumed the gap, so gaps are now counted for each frame address. And `xor r8d, r8d`
   was decoded as the number of `read`.
 - **Limit:** The frame lacks the call's number. Where the code does not show it, the attempt runs again without the filter.
 - **Tests:** `ActionCacheIT#signalFromOutsideTheTaskFailsNoObservedCall`; `RootObservationTest#noSignalFailsACall`, `#nestedSignalsFailNoCall`, `#signalsOfAShellFailNoCallAndStillEndItsRead`
