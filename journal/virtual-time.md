@@ -86,3 +86,18 @@ against 15 to 18 ms for 51 processes. The cause of that difference was not exami
 The full corpus of `VirtualTimeTest` passes in five kinds of stop as root, and in the four without a cgroup as an ordinary user. As an ordinary user, Go's
 `time` tests had the same verdicts with 23 stops as without. With 60 stops, one of 1,078 tests in eleven CPython modules failed in addition. In a repetition that was
 `test_timerfd_TFD_TIMER_ABSTIME`, which allows 0.5 ms for two calls that took 2.4 ms.
+
+## 3,000 tasks on one machine
+
+`all-live --scale 0.1 --traffic flink_cut` with 32 workers and 60 pauses, on 32 vCPUs that ran nothing else. The commits alternated three times. The host starved the vCPUs during the first pair. Milliseconds.
+
+| | Before, 7f6c4e4f | Virtual time and the run's clock, 2f0ae082 |
+| --- | --- | --- |
+| Freeze, p50 | Timed out, 77, 160 | 572, 145, 104 |
+| Slowest freeze | Timed out, 1,362, 1,434 | 2,117, 852, 292 |
+| Last thaw, p50, which now includes the rest of a heartbeat's sleep | Timed out, 331, void | 7,166, 1,549, 769 |
+| Tasks that ran again, the three restarts included | Timed out, 3,000, 3,000 | 3,000, 1, 1 |
+| Checks | Timed out, 1 and 3 violations | All passed |
+
+The required p99 of 80 ms is missed by far. A tracer thread spends 2.6 ms of CPU time per task and pause: 42% in suspending timers, and 23% in the stop, half of that in sampling the start of waits.
+Why the starved run repeated its tasks was not recorded.

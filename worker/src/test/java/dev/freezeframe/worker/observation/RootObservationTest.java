@@ -166,16 +166,16 @@ class RootObservationTest {
     assertThat(execution.recorder().mayHaveFailedCall()).isFalse();
   }
 
+  /** The imports precede the timer, since an interrupted {@code opendir} reruns the attempt. */
   @Test
   void signalStillEndsTheOpenOfAFifo() throws Exception {
     String program =
         """
-        import os, signal
+        import ctypes, os, signal
         os.mkfifo("fifo")
         signal.signal(signal.SIGALRM, lambda *_: None)
         signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
         for _ in range(5000): assert os.access("a", os.R_OK)
-        import ctypes
         print(ctypes.CDLL(None).open(b"fifo", os.O_RDONLY))
         signal.setitimer(signal.ITIMER_REAL, 0)
         """;
