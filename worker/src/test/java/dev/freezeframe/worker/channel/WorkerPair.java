@@ -27,9 +27,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** Two channel services on loopback, with the task "sender" on one and "receiver" on the other. */
 final class WorkerPair implements AutoCloseable {
+  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(1);
+
   /** One worker and its only attempt, whose gate is open in epoch 1. */
   record Node(
       Transport transport,
@@ -67,6 +72,7 @@ final class WorkerPair implements AutoCloseable {
   final Path savedLogFile;
 
   private final CertificateAuthority authority = CertificateAuthority.create("test");
+  private final ScheduledExecutorService clockThread = Executors.newSingleThreadScheduledExecutor();
   private final Path directory;
 
   WorkerPair(Path directory) throws IOException {
@@ -91,6 +97,7 @@ final class WorkerPair implements AutoCloseable {
     sender.stop();
     receiver.stop();
     coordinator.close();
+    clockThread.shutdownNow();
   }
 
   private Node startNode(int task, Map<Integer, String> senders, Map<Integer, String> receivers)
@@ -122,7 +129,7 @@ final class WorkerPair implements AutoCloseable {
     var listener = new HealthyClockListener();
     AttemptEndpoint endpoint = service.createEndpoint(attempt, listener);
     listener.endpoint.complete(endpoint.getTaskEndpoint());
-    endpoint.getTaskEndpoint().startClock(Duration.ofSeconds(1), /* holdsWhenAhead= */ true);
+    endpoint.getTaskEndpoint().startClock(ROUND_INTERVAL, /* holdsWhenAhead= */ true);
     endpoint.open(senders, receivers, socketDirectory);
     endpoint.markLaunched(
         () -> List.of(new SandboxProcess(7, 1, 'T', "listed at " + System.nanoTime())));
@@ -142,14 +149,27 @@ final class WorkerPair implements AutoCloseable {
     return NettyTransport.create(authority.issueCredentials(identity, List.of()));
   }
 
-  /** Confirms all time on request, and expects no other event. */
-  private static final class HealthyClockListener implements TaskEndpoint.Listener {
+  /**
+   * Runs rounds that confirm all time, and expects no other event. Like the leader, it also runs
+   * them unasked: a receive that is held for overdue rounds requests none.
+   */
+  private final class HealthyClockListener implements TaskEndpoint.Listener {
     final CompletableFuture<TaskEndpoint> endpoint = new CompletableFuture<>();
+
+    HealthyClockListener() {
+      var _ =
+          clockThread.scheduleWithFixedDelay(
+              this::runRound, 0, ROUND_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
 
     @Override
     public void onClockRoundNeeded() {
+      clockThread.execute(this::runRound);
+    }
+
+    private void runRound() {
       var _ =
-          endpoint.thenAcceptAsync(
+          endpoint.thenAccept(
               requester -> {
                 requester.beginClockRound();
                 requester.endClockRound(Long.MAX_VALUE);
