@@ -39,7 +39,12 @@ final class LongClassesFirstOrderer implements ClassOrderer {
           BenchmarksIT.class,
           MonotonicEpochsIT.class,
           RollingRestartIT.class,
-          F2RacingClientsIT.class);
+          F2RacingClientsIT.class,
+          ToolchainIT.class,
+          WorkerPartitionIT.class,
+          StalledSyncIT.class,
+          StoredDataIT.class,
+          TestVerdictIT.class);
 
   @Override
   public void orderClasses(ClassOrdererContext context) {
