@@ -101,3 +101,8 @@ The full corpus of `VirtualTimeTest` passes in five kinds of stop as root, and i
 
 The required p99 of 80 ms is missed by far. A tracer thread spends 2.6 ms of CPU time per task and pause: 42% in suspending timers, and 23% in the stop, half of that in sampling the start of waits.
 Why the starved run repeated its tasks was not recorded.
+
+## A main thread's shortened write
+
+Virtual time at first completed the shortened call of a main thread beside other threads, and reran the task only if its tracer saw an ignored signal. `CompletedCallIT` then kept
+another thread's short write in one of three full test runs. The path that the tracer missed was not found. Such a call disturbs the attempt again, as in 817b4cac.

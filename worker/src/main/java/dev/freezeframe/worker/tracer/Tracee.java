@@ -246,15 +246,16 @@ public final class Tracee {
 
   /**
    * The kernel queues an ignored signal if its target thread is traced. While that thread is
-   * trapped it wakes another, whose call nobody examines. The signal to expect is SIGCHLD, whose
-   * target is the parent thread of the child.
+   * trapped it wakes another, whose call nobody examines. The main thread is the target of every
+   * signal to the process, and the parent thread of a child that of its SIGCHLD.
    */
   private boolean mayDivertSignal() {
     ProcessTable table = context.table();
     ThreadStatus status = thread.readStatus(table);
     return status.getNumber("Threads") > 1
-        && !status.hasSignal("SigCgt", Signal.CHILD.getNumber())
-        && !table.readText(thread.pid(), "task/" + threadId + "/children").isBlank();
+        && (threadId == thread.pid()
+            || (!status.hasSignal("SigCgt", Signal.CHILD.getNumber())
+                && !table.readText(thread.pid(), "task/" + threadId + "/children").isBlank()));
   }
 
   private boolean hasOtherThreads() {

@@ -162,14 +162,16 @@ class InterruptedCallTest {
         .endsWith("was in write, which a stop interrupts");
   }
 
+  /** Anybody's ignored signal to the process could wake the other thread. */
   @Test
-  void mainThreadWriterBesideAnotherThreadGetsItsFullCount() throws Exception {
-    TestTask task =
-        launchWriter(program + " write_beside_childless_thread", "cat >/dev/null; wait");
+  void mainThreadWriterBesideAnotherThreadDisturbs() throws Exception {
+    TestTask task = launchWriter(program + " write_beside_childless_thread", "exec cat >/dev/null");
 
     stopAndContinueReader(task);
 
-    assertUndisturbedSuccess(task);
+    task.waitForExit();
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .endsWith("was in write, which a stop interrupts");
   }
 
   @ParameterizedTest
