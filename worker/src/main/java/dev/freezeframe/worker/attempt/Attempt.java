@@ -83,6 +83,7 @@ public final class Attempt {
   private final AttemptPorts ports;
   private final FreezeControl freeze;
   private final BreakpointHold breakpoints;
+  private final DebuggerControl debugger = new DebuggerControl();
   private final ExecutionClock clock;
   private final PhaseClock phases;
   private final Deque<SafepointCall> safepointCalls = new ArrayDeque<>();
@@ -290,6 +291,7 @@ public final class Attempt {
       // Its ancestors may need the slot.
       context.getSlots().releaseSlot(id);
     }
+    updateDebugger();
     held = !mayAdvance();
     if (!held) {
       advanceStage();
@@ -304,7 +306,19 @@ public final class Attempt {
     }
     freeze.reconcileDesiredState(goal, getProcesses());
     goalExecutes = goal instanceof FreezeControl.Execute;
+    if (goalExecutes && !freeze.isThawPending()) {
+      debugger.reportThaw();
+    }
     updateClock();
+  }
+
+  private void updateDebugger() {
+    debugger.updateState(getEpoch(), isStepping() && isSelected() && context.hasLease());
+    if (debugger.isOpen()) {
+      freeze.forgetConfirmation();
+    } else if (debugger.hasEndedStep() && !isCurrentEpoch(endedStepEpoch)) {
+      endStep();
+    }
   }
 
   private void onFreezeProgress() {
@@ -368,6 +382,7 @@ public final class Attempt {
     return isSelected()
         && context.hasLease()
         && !breakpoints.isHeld()
+        && !debugger.forbidsExecution()
         && !isCurrentEpoch(endedStepEpoch);
   }
 
@@ -395,6 +410,9 @@ public final class Attempt {
 
   private FreezeControl.Goal chooseGoal() {
     RunDirective directive = context.getDirective();
+    if (debugger.forbidsExecution()) {
+      return new FreezeControl.Hold(/* mayExecute= */ false);
+    }
     if (directive.getMode() == RunDirective.Mode.PAUSED) {
       return new FreezeControl.Freeze(getEpoch(), context.hasLease() && !assignment.getSuspended());
     }
@@ -497,6 +515,9 @@ public final class Attempt {
   }
 
   private void enforceTimeout() {
+    if (debugger.isOpen()) {
+      return;
+    }
     if (findTimeUntilTestTimeout().filter(remaining -> !remaining.isPositive()).isPresent()) {
       evaluateBreakpoints(Location.Kind.TIMEOUT);
     }
@@ -624,7 +645,7 @@ public final class Attempt {
   }
 
   private void endStep() {
-    if (isStepping() && isSelected()) {
+    if (isStepping() && isSelected() && !debugger.isOpen()) {
       endedStepEpoch = Optional.of(getEpoch());
       reportStepEnd();
     }
@@ -712,6 +733,9 @@ public final class Attempt {
           .log("{} -> {}: {}", stage, next, reason);
     }
     stage = next;
+    if (next != Stage.EXECUTING) {
+      debugger.revokeStep();
+    }
   }
 
   private void postTransition(Stage from, Stage to) {
@@ -792,6 +816,17 @@ public final class Attempt {
     @Override
     public void onBlockedCallsChanged() {
       postEvent(() -> freeze.onBlockedCallsChanged());
+    }
+
+    @Override
+    public void onDebuggerRequested(DebuggerStep step) {
+      postEvent(
+          () ->
+              debugger.registerStep(
+                  step,
+                  getEpoch(),
+                  stage == Stage.EXECUTING && freeze.isAcknowledged(),
+                  () -> postEvent(() -> {})));
     }
 
     @Override

@@ -105,6 +105,19 @@ final class Vdso {
     thread.writeWords(getStubAddress() + ClockStub.CLOCK_OFFSET_POSITION, offsetNanos);
   }
 
+  /** Needs the permission to trace the process {@code pid}, but not to be its tracer. */
+  void writeClockOffset(int pid, long offsetNanos) throws IOException {
+    try (var memory =
+        Descriptor.openFile(Path.of("/proc/" + pid + "/mem"), Descriptor.Access.WRITE)) {
+      memory.writeAt(
+          getStubAddress() + ClockStub.CLOCK_OFFSET_POSITION,
+          ByteBuffer.allocate(Long.BYTES)
+              .order(ByteOrder.nativeOrder())
+              .putLong(offsetNanos)
+              .array());
+    }
+  }
+
   private long getStubAddress() throws IOException {
     return stubAddress.orElseThrow(() -> new IOException("its vDSO is not patched"));
   }
