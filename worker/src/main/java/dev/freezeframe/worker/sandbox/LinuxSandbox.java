@@ -76,6 +76,7 @@ final class LinuxSandbox implements Sandbox {
   private final DelayRecord delays = new DelayRecord();
   private final DiscardControl discards;
   private final HeldCallStop heldCallStop;
+  private final SignalWatchControl signals;
   private final Consumer<SandboxExit> exitListener;
   private final CompletableFuture<Boolean> commandStarted = new CompletableFuture<>();
   private final CompletableFuture<Boolean> exited = new CompletableFuture<>();
@@ -111,6 +112,9 @@ final class LinuxSandbox implements Sandbox {
   private int pendingThawCount;
   private volatile boolean needsThaw;
 
+  /** 0 unless the main process exists and has yet to be reaped. */
+  private volatile int mainPid;
+
   LinuxSandbox(
       Supervisor supervisor,
       CommandAttacher attacher,
@@ -134,6 +138,7 @@ final class LinuxSandbox implements Sandbox {
     freezer = new TaskFreezer(this::listRootPids, cgroupFreezer, attachments, hooks);
     discards = new DiscardControl(this, supervisor.getLoop(), delays);
     heldCallStop = new HeldCallStop(this, supervisor.getLoop(), delays);
+    signals = new SignalWatchControl(this, freezer, attachments, outputFiles.log());
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 
@@ -299,6 +304,11 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
+  public SignalCatcher getSignalCatcher() {
+    return signals;
+  }
+
+  @Override
   public void flushLog() {
     outputFiles.log().flush();
   }
@@ -426,8 +436,14 @@ final class LinuxSandbox implements Sandbox {
 
   /** Returns whether the clock offset is in effect. Otherwise the start is tried again later. */
   private boolean tryPrepareClock() {
-    if (clockPreparation.isEmpty() && clockOffset.compareTo(VirtualTime.ACTIVATION_THRESHOLD) > 0) {
-      clockPreparation = Optional.of(hooks.inheritClockOffset(clockOffset));
+    boolean needsOffset = clockOffset.compareTo(VirtualTime.ACTIVATION_THRESHOLD) > 0;
+    if (clockPreparation.isEmpty() && (needsOffset || signals.isEnabled())) {
+      // A watch begins with a thaw, and learns of the task's own tracers from the filter.
+      clockPreparation =
+          Optional.of(
+              hooks.prepareShell(
+                  Optional.of(needsOffset ? clockOffset : Duration.ZERO)
+                      .filter(_ -> needsOffset || !time.hasFilter())));
       var _ =
           clockPreparation
               .get()
@@ -468,6 +484,7 @@ final class LinuxSandbox implements Sandbox {
                         .submitAction(
                             () -> {
                               pendingThawCount--;
+                              signals.beginWatch();
                               reportThaw();
                             }));
   }
@@ -526,6 +543,22 @@ final class LinuxSandbox implements Sandbox {
   private void recordLeak(Disturbance leak) {
     delays.recordLeak(leak);
     supervisor.getLoop().submitAction(discards::discardIfDue);
+  }
+
+  /** Thread-safe. */
+  void recordLeakWithoutFilter(Disturbance leak) {
+    if (!time.hasFilter()) {
+      recordLeak(leak);
+    }
+  }
+
+  /** Thread-safe. */
+  boolean isMainProcess(int pid) {
+    return mainPid == pid;
+  }
+
+  void submitAction(Runnable action) {
+    supervisor.getLoop().submitAction(action::run);
   }
 
   private void recordInterruption() {
@@ -656,6 +689,7 @@ final class LinuxSandbox implements Sandbox {
       return;
     }
     ChildProcess main = result.main();
+    mainPid = main.getPid();
     processes =
         Optional.of(new Processes(Optional.of(main), result.init(), result.parent(), scope));
     changePhase(Phase.READY);
@@ -763,6 +797,7 @@ final class LinuxSandbox implements Sandbox {
         Optional.of(
             new Processes(Optional.empty(), current.init(), current.parent(), current.scope()));
     WaitStatus status = main.reap();
+    mainPid = 0;
     if (killRequested) {
       // Even if the shell has succeeded, the kill may have interrupted a background process.
       killRemainingProcesses(killedExit);

@@ -68,7 +68,8 @@ class UnprivilegedUserTest {
         "sandbox.BackgroundProcessTest",
         // Some test must pass, and without namespaces all of SystemCallHandlerTest is skipped.
         "sandbox.SystemCallHandlerTest,sandbox.OrphanedGroupTest",
-        "debug.DebugTest"
+        "debug.DebugTest",
+        "debug.SignalCatcherTest"
       })
   @Execution(ExecutionMode.CONCURRENT)
   void passesProcessTests(String classNames, @TempDir Path directory) throws Exception {
