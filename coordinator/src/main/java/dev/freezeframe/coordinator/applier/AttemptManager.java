@@ -98,6 +98,7 @@ public final class AttemptManager {
     if (!RunStates.isRunning(run.getHeader()) || !run.isReady(task)) {
       throw run.createStateRefusal("abandon task " + task);
     }
+    Replays.endReplay(run, task, /* hasSucceeded= */ false, cluster);
     AttemptResult.Builder result = AttemptResult.newBuilder();
     result
         .getTerminationBuilder()
@@ -131,6 +132,12 @@ public final class AttemptManager {
     }
     AttemptResult result =
         WriteConflicts.keepRepeatedFailure(run.getTask(task), finished.getResult());
+    boolean hasSucceeded = result.getTermination().getCause() == Termination.Cause.SUCCESS;
+    Replays.endReplay(run, task, hasSucceeded, cluster);
+    if (!isDuplicate && !run.isCurrent(finished.getAttempt(), TaskState.Phase.ASSIGNED)) {
+      // It is on a cycle, and may have consumed answers to messages that it has not sent.
+      return;
+    }
     if (isDuplicate) {
       if (!isSavedSuccess(result, run.getTask(task).getDuplicate())) {
         SpeculationManager.discardDuplicate(run, task);
@@ -139,7 +146,7 @@ public final class AttemptManager {
       SpeculationManager.promoteDuplicate(
           run, task, AttemptState.SupersessionCause.OVERTAKEN, cluster);
     }
-    if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
+    if (!hasSucceeded) {
       SpeculationManager.discardDuplicate(run, task);
       storeFailure(run, task, retainLiveHolders(result), timeMs);
     } else if (isSavedSuccess(result, run.getTask(task).getCurrent())) {
@@ -274,6 +281,7 @@ public final class AttemptManager {
             phase == TaskState.Phase.FAILED
                 && next.getCurrent().hasWorker()
                 && run.getHeader().getFailurePolicy() == FailurePolicy.FAILURE_POLICY_HOLD);
+    Replays.completePrefixes(next.getCurrentBuilder());
     run.setTask(task, next);
     UncommittedInputs.resolveConsumers(run, task, cluster);
   }
@@ -287,7 +295,7 @@ public final class AttemptManager {
           .addKeyValue("cause", result.getTermination().getCause())
           .addKeyValue("message", result.getTermination().getMessage())
           .log("retrying a task");
-      Supersession.supersedeWithConsumers(
+      Supersession.supersedeForReplay(
           run, List.of(task), AttemptState.SupersessionCause.RETRIED, cluster);
       return;
     }

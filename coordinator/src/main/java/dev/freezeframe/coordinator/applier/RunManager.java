@@ -147,6 +147,7 @@ public final class RunManager {
                 created.getOrdersConflictingWrites() && created.getSettings().hasWorkspace())
             .setHasReusableResults(!cluster.isRecordBefore(3))
             .setConfirmsOutputs(created.getConfirmsOutputs())
+            .setReplaysSenders(created.getReplaysSenders())
             .setIsOpen(created.getIdleTimeoutMs() > 0)
             .setIdleTimeoutMs(created.getIdleTimeoutMs())
             .setSubmitTimeMs(timeMs)
