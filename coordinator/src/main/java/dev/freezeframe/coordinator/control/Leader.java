@@ -45,6 +45,7 @@ final class Leader {
   private final TermThread thread;
   private final PauseExpiry pauseExpiry;
   private final RunClocks clocks;
+  private final ReplayTracker replays;
 
   Leader(
       long term,
@@ -79,7 +80,7 @@ final class Leader {
             settings.replacesLateAttempts());
     var publisher =
         new DesiredStatePublisher(
-            cluster, sessions, thread, settings.pacedFramesPerInterval(), this::describeClock);
+            cluster, sessions, thread, settings.pacedFramesPerInterval(), this::completeAssignment);
     leases =
         new Leases(
             cluster,
@@ -89,6 +90,8 @@ final class Leader {
             settings.fenceTimeout(),
             ports::confirmLeadership,
             publisher::sendLease);
+    replays =
+        new ReplayTracker(cluster, thread, settings.fenceTimeout(), publisher::sendAssignment);
     var clockPorts =
         new ClockPorts(publisher, () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()));
     var pacer =
@@ -123,6 +126,7 @@ final class Leader {
             leases,
             topology,
             clocks,
+            replays,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
             new SuspensionExpiry(cluster, proposals, thread),
             new IdleRunExpiry(proposals, thread),
@@ -137,8 +141,9 @@ final class Leader {
     return leases.isReachable(worker);
   }
 
-  private void describeClock(Assignment.Builder assignment) {
+  private void completeAssignment(Assignment.Builder assignment) {
     clocks.describeAttempt(assignment);
+    replays.describeAttempt(assignment);
   }
 
   private boolean isAnswerMissing(Run run, WorkerId worker) {
@@ -218,6 +223,11 @@ final class Leader {
     @Override
     public boolean hasUnreachablePeer(WorkerId worker) {
       return scheduler.hasUnreachablePeer(worker);
+    }
+
+    @Override
+    public boolean hasLaggingReplay(Run run, long runningTimeMs) {
+      return replays.hasLaggingReplay(run, runningTimeMs);
     }
 
     @Override

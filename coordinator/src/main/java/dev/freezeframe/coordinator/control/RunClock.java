@@ -54,6 +54,9 @@ final class RunClock {
     /** Returns whether {@code worker} cannot connect to another worker that has a session. */
     boolean hasUnreachablePeer(WorkerId worker);
 
+    /** See {@link ReplayTracker#hasLaggingReplay}. */
+    boolean hasLaggingReplay(Run run, long runningTimeMs);
+
     long getLogTimeMs();
   }
 
@@ -101,6 +104,8 @@ final class RunClock {
   private ClockResult lastResult = ClockResult.getDefaultInstance();
   private long lastStartNanos;
   private long lastRunningNanos;
+  private long lastLoggedMs;
+  private long unloggedNanos;
 
   /** A longer round is slow. It grows under a constant overload, which must not stop the clock. */
   private long toleranceNanos;
@@ -266,14 +271,26 @@ final class RunClock {
       // The margin covers the drift of a worker's clock and the jitter of the announcements.
       result.setMaxCreditNanos(ended.runningNanos + ended.runningNanos / 8 + minToleranceNanos);
     }
-    repeatedWork
-        .findPositionMs(RunStates.getRunningTimeMs(run.getHeader(), ports.getLogTimeMs()))
-        .ifPresent(result::setRepeatedThroughMs);
+    long nowMs = readRunningTimeMs(ended);
+    repeatedWork.findPositionMs(nowMs).ifPresent(result::setRepeatedThroughMs);
+    if (ports.hasLaggingReplay(run, nowMs)) {
+      result
+          .setAwaitsReplay(true)
+          .setHasSuspendedSenders(run.listSuspendedTasks().anyMatch(upstreamTasks::get));
+    }
     lastResult = result.build();
 
     ClockUpdate update = createUpdate().build();
     ended.requesters.addAll(advances == wasAdvancing ? nextRequesters : run.getWorkers());
     ended.requesters.forEach(worker -> ports.sendUpdate(worker, update));
+  }
+
+  /** The run's own running time stands still while a new leader's wall clock is behind the log. */
+  private long readRunningTimeMs(Round ended) {
+    long loggedMs = RunStates.getRunningTimeMs(run.getHeader(), ports.getLogTimeMs());
+    unloggedNanos = loggedMs == lastLoggedMs ? unloggedNanos + ended.runningNanos : 0;
+    lastLoggedMs = loggedMs;
+    return loggedMs + Duration.ofNanos(unloggedNanos).toMillis();
   }
 
   private void logIfOverdue(Round pending) {

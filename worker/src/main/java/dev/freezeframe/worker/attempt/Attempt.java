@@ -83,6 +83,7 @@ public final class Attempt {
   private final AttemptPorts ports;
   private final FreezeControl freeze;
   private final BreakpointHold breakpoints;
+  private final ReplayControl replay;
   private final ExecutionClock clock;
   private final PhaseClock phases;
   private final Deque<SafepointCall> safepointCalls = new ArrayDeque<>();
@@ -134,7 +135,11 @@ public final class Attempt {
     this.breakpoints =
         new BreakpointHold(
             assignment, context, conditions, this::getConditionValues, this::postEvent);
+
     this.clock = new ExecutionClock(thread, context.getTickInterval());
+    this.replay =
+        new ReplayControl(
+            assignment, context, ports.endpoint(), clock::getElapsed, this::postEvent);
     this.phases = new PhaseClock(thread);
     ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
   }
@@ -148,8 +153,10 @@ public final class Attempt {
     if (next.getUpstreamRerunCount() > assignment.getUpstreamRerunCount()) {
       ports.endpoint().restartReceiveTimeouts();
       timeoutStart = readTimeoutClock();
+      replay.onUpstreamRerun();
     }
     assignment = next;
+    replay.updateReplay(next.getReplay());
     breakpoints.releaseThrough(next.getReleasedHitOrdinal());
     if (next.getDisposition() == Assignment.Disposition.REAP) {
       destroy();
@@ -162,6 +169,7 @@ public final class Attempt {
 
   public void updateSource(ChannelSource source) {
     ports.endpoint().updateSource(source);
+    replay.onSourceUpdated(source);
   }
 
   public void updateReceiver(AttemptId receiver) {
@@ -209,6 +217,7 @@ public final class Attempt {
     if (isLive()) {
       reportActivity();
       reportExpiredWait();
+      replay.repeatReports();
       breakpoints.reportHit();
       reportStepEnd();
       reportedResultEpoch = Optional.empty();
@@ -245,9 +254,11 @@ public final class Attempt {
   }
 
   public void endClockRound(ClockResult round) {
+    replay.abandonIfOverdue(round);
     boolean awaitsRepeatedWork =
-        round.hasRepeatedThroughMs()
-            && round.getRepeatedThroughMs() < assignment.getStartOffsetMs();
+        (round.hasRepeatedThroughMs()
+                && round.getRepeatedThroughMs() < assignment.getStartOffsetMs())
+            || replay.awaitsCatchUp(round);
     ports.endpoint().endClockRound(awaitsRepeatedWork ? 0 : round.getMaxCreditNanos());
     if (stage == Stage.EXECUTING && !findRemainingTime().map(Duration::isPositive).orElse(true)) {
       reconcile();
@@ -292,6 +303,7 @@ public final class Attempt {
     }
     held = !mayAdvance();
     if (!held) {
+      replay.reportOutcomes();
       advanceStage();
     }
     if (held && isExecutingInPause()) {
@@ -446,6 +458,9 @@ public final class Attempt {
   }
 
   private void launchCommand() {
+    if (!replay.tryPrepareLaunch()) {
+      return;
+    }
     // A step never waits for a slot, because frozen attempts keep theirs.
     if (assignment.getQueueable()
         && !isStepping()
@@ -570,6 +585,9 @@ public final class Attempt {
       if (mayHaveUnsavedEdits()) {
         enterStage(Stage.TERMINATED, "exec may have changed the saved files");
         saveResult();
+        return;
+      }
+      if (hasSucceeded() && !replay.tryCompleteComparisons()) {
         return;
       }
       Epoch epoch = getEpoch();
