@@ -36,6 +36,7 @@ final class Leader {
   final Leases leases;
   final DirectiveTracker directives = new DirectiveTracker();
   final FreezeTracker freezes;
+  final Departures departures;
   final RunWaiters waiters;
   final UnconfirmedRuns unconfirmedRuns;
   final Submissions submissions;
@@ -65,6 +66,7 @@ final class Leader {
         new Sessions(term, cluster, proposals, ports::sendToWorker, ports::confirmLeadership);
     freezes = new FreezeTracker(cluster, proposals, thread, this::isReachable);
     pauseExpiry = new PauseExpiry(proposals, thread, ports::getWallTimeMs);
+    departures = new Departures(cluster, sessions, freezes, thread);
     waiters = new RunWaiters(cluster, thread);
     unconfirmedRuns = new UnconfirmedRuns(thread);
     submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
