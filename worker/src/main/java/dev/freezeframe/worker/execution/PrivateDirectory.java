@@ -55,6 +55,7 @@ final class PrivateDirectory {
 
   private List<FileEntry> inputEntries = List.of();
   private List<String> nestedOutputs = List.of();
+  private boolean hasOptionalOutputs;
 
   /** The size of the inputs' listings, as far as it is known, for which memory is requested. */
   private long listingBytes = InputMemory.FREE_LISTING_BYTES;
@@ -90,6 +91,7 @@ final class PrivateDirectory {
       }
     }
     nestedOutputs = specification.getNestedOutputsList();
+    hasOptionalOutputs = specification.getIsRemoteAction();
     for (String output : listRequiredPaths(outputs)) {
       writer.createParents(output);
     }
@@ -114,7 +116,7 @@ final class PrivateDirectory {
   }
 
   void checkOutputs(List<String> outermostOutputs) throws IOException {
-    List<String> outputs = listRequiredPaths(outermostOutputs);
+    List<String> outputs = omitAbsentOutputs(listRequiredPaths(outermostOutputs));
 
     Map<Path, Boolean> isRealByParent = new HashMap<>();
     for (String output : outputs) {
@@ -137,6 +139,18 @@ final class PrivateDirectory {
     }
   }
 
+  /** Returns {@code outputs} unchanged unless they are optional. */
+  private List<String> omitAbsentOutputs(List<String> outputs) throws IOException {
+    List<String> remaining = new ArrayList<>();
+    for (String output : outputs) {
+      if (!hasOptionalOutputs
+          || Files.exists(aliases.shortenPath(directory.resolve(output)), NOFOLLOW_LINKS)) {
+        remaining.add(output);
+      }
+    }
+    return remaining;
+  }
+
   /** Returns whether {@code path} is a directory with no symbolic link on its way from this one. */
   private boolean isRealDirectory(Path path) throws IOException {
     return Files.isDirectory(aliases.shortenPath(path), NOFOLLOW_LINKS)
@@ -144,7 +158,7 @@ final class PrivateDirectory {
   }
 
   Optional<ResultSaver.OutputCollector> findOutputs(List<String> outputs, boolean succeeded) {
-    return succeeded && !outputs.isEmpty()
+    return (succeeded || hasOptionalOutputs) && !outputs.isEmpty()
         ? Optional.of(sink -> collectOutputs(outputs, sink))
         : Optional.empty();
   }
@@ -156,7 +170,8 @@ final class PrivateDirectory {
   private List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);
-    return new TreeScanner(sink, _ -> true, aliases).scanPaths(directory, outputs);
+    return new TreeScanner(sink, _ -> true, aliases)
+        .scanPaths(directory, omitAbsentOutputs(outputs));
   }
 
   /** Sets {@link #hasInputs}, or else what the next try needs. */
