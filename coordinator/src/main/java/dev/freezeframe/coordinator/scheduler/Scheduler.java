@@ -292,6 +292,24 @@ public final class Scheduler implements StateListener, SessionListener {
       proposals.deferRecord(record, () -> {});
     } else {
       proposals.propose(record);
+      if (termination.getCause() == Termination.Cause.SUCCESS) {
+        placeSuccessor(run, task, WorkerId.of(worker));
+      }
+    }
+  }
+
+  /** While any other task is ready, the next pass decides who gets a slot. */
+  private void placeSuccessor(Run run, int producer, WorkerId worker) {
+    RunSchedule schedule = schedules.get(run);
+    if (schedule == null || schedule.isOutdated() || isThrottled()) {
+      return;
+    }
+    OptionalInt task = Successors.findSuccessor(run, producer, workers.getMachine(worker), workers);
+    if (task.isPresent()
+        && schedule.mayPlaceBeforeReady(task.getAsInt())
+        && workers.canTake(worker, schedule.getRequirements(task.getAsInt()))
+        && schedules.values().stream().noneMatch(RunSchedule::hasReadyTasks)) {
+      placeGroup(schedule, List.of(task.getAsInt()), worker);
     }
   }
 
