@@ -139,12 +139,15 @@ public final class AttemptManager {
       SpeculationManager.promoteDuplicate(
           run, task, AttemptState.SupersessionCause.OVERTAKEN, cluster);
     }
-    if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
+    if (SparedAttempts.mustDiscardResult(run.getTask(task), result)) {
+      Supersession.supersedeWithConsumers(
+          run, List.of(task), AttemptState.SupersessionCause.INPUTS_CHANGED, cluster);
+    } else if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
       SpeculationManager.discardDuplicate(run, task);
       storeFailure(run, task, retainLiveHolders(result), timeMs);
     } else if (isSavedSuccess(result, run.getTask(task).getCurrent())) {
       SpeculationManager.discardDuplicate(run, task);
-      if (needsReadCheck(run, task, result)) {
+      if (needsReadCheck(run, task, result) || SparedAttempts.isSpared(run.getTask(task))) {
         storeUncheckedSuccess(run, task, result);
       } else {
         InferredOrder.recordUnknownReads(run, task, result);
@@ -206,7 +209,8 @@ public final class AttemptManager {
             .setRevalidation(
                 Revalidation.newBuilder()
                     .setChecksReads(true)
-                    .setExecutedViewVersion(state.getViewVersion() + 1)
+                    .setExecutedViewVersion(
+                        state.getViewVersion() + (SparedAttempts.isSpared(state) ? 0 : 1))
                     .setStale(
                         state.getCurrent().toBuilder()
                             .setResult(result)
