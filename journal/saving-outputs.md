@@ -14,7 +14,7 @@ builds alternated. "Dirtied" is `write_bytes` of the workers and their tasks ove
 | Before | 11.7, 7.7, 8.1 | 5.3, 5.1, 5.3 | 4.1, 4.0, 4.1 |
 | The sender does not hash again, and stripes are hashed as they arrive | 7.2, 7.0, 7.5 | 4.6, 4.4, 4.8 | 4.1, 4.1, 4.2 |
 | Outputs are linked into the store | 6.6, 7.4, 7.0 | 4.4, 4.7, 4.6 | 3.1, 3.1, 3.1 |
-| [Shared inputs](shared-inputs.md) | 7.8, 6.8, 6.9 | 4.5, 4.5, 4.6 | 2.9, 2.8, 2.9 |
+| [Inputs as shared layers](reused-inputs.md), which were dropped | 7.8, 6.8, 6.9 | 4.5, 4.5, 4.6 | 2.9, 2.8, 2.9 |
 
 An earlier series gave 9.0, 7.8 and 9.5 before, and 6.1, 9.6 and 8.7 with the first two changes. **So the gain of the link in CPU time is within
 the noise here.** That noise is the kernel's: a page that the VM has not used lately costs up to a third of the data threads' time. The

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -38,7 +39,11 @@ public interface PathAliases {
                 Digests.toHex(Digests.computeDigest(ByteString.copyFromUtf8(ancestor.toString()))));
         if (!Files.exists(link, NOFOLLOW_LINKS)) {
           Files.createDirectories(directory);
-          Files.createSymbolicLink(link, ancestor);
+          try {
+            Files.createSymbolicLink(link, ancestor);
+          } catch (FileAlreadyExistsException _) {
+            // Another thread has just created the same link.
+          }
         }
         path = link.resolve(ancestor.relativize(path));
       }

@@ -136,7 +136,8 @@ public final class StoreSpace {
         || !keepsHeadroom(sizeBytes);
   }
 
-  boolean keepsHeadroom(long sizeBytes) {
+  /** Returns whether the headroom stays free after the claimed writes and {@code sizeBytes}. */
+  public boolean keepsHeadroom(long sizeBytes) {
     return getUnclaimedBytes() - sizeBytes >= headroomBytes;
   }
 

@@ -282,7 +282,7 @@ class NinjaFilesIT {
     }
   }
 
-  private static TestCluster startUnprivilegedCluster() {
+  static TestCluster startUnprivilegedCluster() {
     assumeTrue(System.getProperty("user.name").equals("root"), "all tests run as an ordinary user");
     assumeTrue(
         CommandRunner.forProgram("runuser")

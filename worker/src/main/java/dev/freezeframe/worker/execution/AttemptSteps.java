@@ -23,6 +23,7 @@ import dev.freezeframe.worker.sandbox.SandboxExit;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,8 +91,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.endpoint = endpoint;
     this.pythonDirectory = pythonDirectory;
     this.inputSpace = inputSpace;
-    this.workspace =
-        new Workspace(attempt, storage, inputSpace, launcher.getCapabilities().overlays());
+    this.workspace = new Workspace(attempt, storage, inputSpace, launcher.getCapabilities());
     this.log = storage.getLogs().createLog(attempt);
     this.linkedOutputs = new LinkedOutputs(storage.getStore());
     this.listener = listener;
@@ -185,8 +185,19 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   /**
    * Any thread may call this, before it starts a command of {@code exec} in the sandbox. Blocks.
    */
-  void recordExec() throws IOException {
-    execGuard.admitExec(linkedOutputs::separateFiles);
+  @Override
+  public void recordExec() throws IOException {
+    execGuard.admitExec(this::prepareExec);
+  }
+
+  private void prepareExec() throws IOException {
+    linkedOutputs.separateFiles();
+    try {
+      workspace.prepareExec();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the fetch of the task's files was interrupted");
+    }
   }
 
   /** Any thread may call this after the launch. */
@@ -314,7 +325,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private void keepFailedSandbox(Sandbox sandbox) {
     try {
       linkedOutputs.separateFiles();
-      failedSandboxes.addSandbox(attempt, sandbox);
+      failedSandboxes.addSandbox(attempt, sandbox, this);
     } catch (IOException e) {
       LOGGER.warn("cannot keep the sandbox of a failed attempt", e);
     }
@@ -347,6 +358,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
               : List.of();
       if (Terminations.isSuccess(termination)) {
         workspace.checkHiddenReads(specification);
+        // The next attempt gets the CPU slot during the save, and would otherwise need a new copy.
+        execGuard.runUnlessAdmitted(workspace::releaseUnneededInputs);
       }
       var saver =
           new ResultSaver(
@@ -425,7 +438,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     try {
       // A command of exec can outlive the attempt, so no other attempt may reuse its tree.
       if (execGuard.hasAdmittedExec() || hasFailed) {
-        workspace.discardFiles();
+        workspace.discardFiles(/* isUnused= */ !execGuard.hasAdmittedExec());
       } else {
         workspace.releaseFiles();
       }
@@ -445,7 +458,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     long errorCount = launcher.estimateWritebackErrorCount();
     initialWritebackErrorCount = OptionalLong.of(errorCount);
     storage.getLayers().recordWritebackErrors(errorCount);
-    workspace.prepareFiles(fetched);
+    workspace.prepareFiles(fetched, errorCount);
     specification = fetched.toBuilder().clearInputs().clearWorkers().build();
   }
 

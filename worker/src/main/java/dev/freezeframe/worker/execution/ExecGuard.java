@@ -25,6 +25,13 @@ final class ExecGuard {
     hasAdmittedExec = true;
   }
 
+  /** Runs {@code action} unless a command of {@code exec} may be using the files. */
+  synchronized void runUnlessAdmitted(Runnable action) {
+    if (!hasAdmittedExec) {
+      action.run();
+    }
+  }
+
   /** Waits for a preparation in progress. Afterwards {@link #hasAdmittedExec} is constant. */
   synchronized void closeAdmission() {
     isClosed = true;

@@ -38,7 +38,7 @@ public final class ExecutionService implements AttemptPorts.Factory {
     this.launcher = launcher;
     this.endpoints = endpoints;
     this.pythonDirectory = new ExposedDirectory("python", dataDirectory.resolve("python"));
-    this.inputSpace = new InputSpace(storage.getStore().getSpace());
+    this.inputSpace = new InputSpace(storage.getStore().getSpace(), storage.getInputPool());
     StoreSpace space = storage.getStore().getSpace();
     this.failedSandboxes =
         new FailedSandboxes(
@@ -108,9 +108,10 @@ public final class ExecutionService implements AttemptPorts.Factory {
       return entry.execution().recordExec();
     }
     // The files of an attempt that has just succeeded can be those of the store.
-    if (failedSandboxes.findSandbox(attempt).isEmpty()) {
-      throw new IOException("the task's sandbox has just been deleted");
-    }
+    failedSandboxes
+        .findFiles(attempt)
+        .orElseThrow(() -> new IOException("the task's sandbox has just been deleted"))
+        .recordExec();
     return () -> {};
   }
 

@@ -2,6 +2,7 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.worker.sandbox.Sandbox;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,6 +37,9 @@ final class FailedSandboxes {
 
     long measureBytes();
 
+    /** Prepares the files for a command of {@code exec}. */
+    void recordExec() throws IOException;
+
     /** Returns whether the attempt is known to be superseded, or its run to be deleted. */
     boolean isObsolete() throws InterruptedException;
 
@@ -44,6 +48,7 @@ final class FailedSandboxes {
 
   private static final class Entry {
     final Sandbox sandbox;
+    final AttemptFiles files;
     final CountDownLatch evicted = new CountDownLatch(1);
     final CountDownLatch deleted = new CountDownLatch(1);
 
@@ -52,7 +57,8 @@ final class FailedSandboxes {
 
     volatile boolean wasUsed;
 
-    Entry(Sandbox sandbox) {
+    Entry(Sandbox sandbox, AttemptFiles files) {
+      this.files = files;
       this.sandbox = sandbox;
     }
   }
@@ -69,8 +75,8 @@ final class FailedSandboxes {
   }
 
   /** Must precede the report of the failure, so that {@code exec} finds the sandbox throughout. */
-  synchronized void addSandbox(AttemptId attempt, Sandbox sandbox) {
-    entries.putIfAbsent(attempt, new Entry(sandbox));
+  synchronized void addSandbox(AttemptId attempt, Sandbox sandbox, AttemptFiles files) {
+    entries.putIfAbsent(attempt, new Entry(sandbox, files));
   }
 
   synchronized Optional<Sandbox> findSandbox(AttemptId attempt) {
@@ -81,6 +87,10 @@ final class FailedSandboxes {
     entry.wasUsed = true;
     entries.putLast(attempt, entry);
     return Optional.of(entry.sandbox);
+  }
+
+  Optional<AttemptFiles> findFiles(AttemptId attempt) {
+    return findEntry(attempt).map(entry -> entry.files);
   }
 
   /** Exempts the sandbox of {@code attempt} from the limits until the result has been run. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -38,16 +39,23 @@ final class InputSpace {
 
   private final StoreSpace space;
   private final LongSupplier availableBytes;
+  private final LongConsumer spaceReclaimer;
   private final Duration waitTimeout;
 
   /** The total of all shares. */
   private long heldBytes;
 
-  InputSpace(StoreSpace space) {
-    this(space, space::getAvailableBytes, WAIT_TIMEOUT);
+  InputSpace(StoreSpace space, InputPool pool) {
+    this(space, space::getAvailableBytes, pool::reclaimSpace, WAIT_TIMEOUT);
   }
 
-  InputSpace(StoreSpace space, LongSupplier availableBytes, Duration waitTimeout) {
+  /** {@code spaceReclaimer} gets the size of the copies before each check of the free space. */
+  InputSpace(
+      StoreSpace space,
+      LongSupplier availableBytes,
+      LongConsumer spaceReclaimer,
+      Duration waitTimeout) {
+    this.spaceReclaimer = spaceReclaimer;
     this.space = space;
     this.availableBytes = availableBytes;
     this.waitTimeout = waitTimeout;
@@ -113,6 +121,14 @@ final class InputSpace {
       return refusedBytes;
     }
 
+    /** Adds a copy that is on the disk already to those of the last call. */
+    void addExistingBytes(long sizeBytes) {
+      synchronized (InputSpace.this) {
+        shareBytes += sizeBytes;
+        heldBytes += sizeBytes;
+      }
+    }
+
     /** Records that the copies have been deleted. */
     void releaseSpace() {
       synchronized (InputSpace.this) {
@@ -122,6 +138,7 @@ final class InputSpace {
     }
 
     private Optional<SpaceClaim> tryClaimSpace(long sizeBytes) throws InsufficientSpaceException {
+      spaceReclaimer.accept(sizeBytes);
       synchronized (InputSpace.this) {
         long remainingBytes = availableBytes.getAsLong() - sizeBytes;
         if (heldBytes > 0

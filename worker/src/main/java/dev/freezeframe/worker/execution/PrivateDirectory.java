@@ -2,28 +2,18 @@ package dev.freezeframe.worker.execution;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.freezeframe.artifact.store.BlobStore;
-import dev.freezeframe.artifact.store.Reservation;
-import dev.freezeframe.artifact.store.SpaceClaim;
-import dev.freezeframe.artifact.transfer.BlobFetcher;
-import dev.freezeframe.artifact.transfer.RemoteTree;
 import dev.freezeframe.files.BlobSink;
-import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.files.PathAliases;
 import dev.freezeframe.files.TreeScanner;
 import dev.freezeframe.files.TreeWriter;
 import dev.freezeframe.protocol.AttemptSpecification;
-import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
-import dev.freezeframe.protocol.InputHandle;
-import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.worker.observation.WorkflowObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,54 +31,34 @@ final class PrivateDirectory {
   /** Relative to the scratch directory of the attempt. */
   static final Path PATH = Path.of("work");
 
-  private static final int BLOCK_BYTES = 4096;
   private static final int MAX_REUSED_PARENT_COUNT = 8;
   private static final int MAX_REUSED_PATH_LENGTH = 1000;
 
-  private final BlobStore store;
-  private final BlobFetcher fetcher;
-  private final InputSpace.Share inputSpace;
-  private final InputMemory inputMemory;
-
   private final Path directory;
   private final PathAliases aliases;
+  private final InputCopies inputs;
 
-  private List<FileEntry> inputEntries = List.of();
   private List<String> nestedOutputs = List.of();
 
-  /** The size of the inputs' listings, as far as it is known, for which memory is requested. */
-  private long listingBytes = InputMemory.FREE_LISTING_BYTES;
+  /** Whether {@link #checkOutputs} has found no symbolic link above any output. */
+  private boolean hasRealOutputParents;
 
-  /** The space for which a held attempt waits, once it has released its memory. */
-  private OptionalLong awaitedBytes = OptionalLong.empty();
-
-  private boolean hasInputs;
-
-  PrivateDirectory(Path scratchDirectory, WorkerStorage storage, InputSpace.Share inputSpace) {
-    this.store = storage.getStore();
-    this.fetcher = storage.getFetcher();
-    this.inputSpace = inputSpace;
-    this.inputMemory = storage.getInputMemory();
-
+  /** The inputs are reused only if there is a {@code writebackErrorCount}. */
+  PrivateDirectory(
+      Path scratchDirectory,
+      WorkerStorage storage,
+      InputSpace.Share inputSpace,
+      OptionalLong writebackErrorCount) {
     this.directory = scratchDirectory.resolve(PATH);
     this.aliases = PathAliases.createLinksIn(scratchDirectory.resolve("aliases"));
+    this.inputs = new InputCopies(directory, aliases, storage, inputSpace, writebackErrorCount);
   }
 
   /** Writes the inputs of {@code specification}, and creates the parents of {@code outputs}. */
   void prepareFiles(AttemptSpecification specification, List<String> outputs)
       throws IOException, InterruptedException {
     TreeWriter writer = new TreeWriter(directory, aliases);
-    hasInputs = specification.getInputsCount() == 0;
-    while (!hasInputs) {
-      try (var _ = inputMemory.acquirePermit(listingBytes);
-          Reservation reservation = store.createReservation()) {
-        reservation.readBlobs(() -> tryPrepareInputs(specification, reservation, writer));
-      }
-      if (awaitedBytes.isPresent()) {
-        inputSpace.acquireSpace(awaitedBytes.getAsLong()).close();
-        awaitedBytes = OptionalLong.empty();
-      }
-    }
+    inputs.writeInputs(specification, writer);
     nestedOutputs = specification.getNestedOutputsList();
     for (String output : listRequiredPaths(outputs)) {
       writer.createParents(output);
@@ -96,7 +66,39 @@ final class PrivateDirectory {
   }
 
   WorkflowObserver createObserver() {
-    return new WorkflowObserver(inputEntries, store);
+    return inputs.createObserver();
+  }
+
+  /** Gives other attempts the unchanged inputs that the checked {@code outputs} do not overlap. */
+  void releaseUnneededInputs(List<String> outputs) {
+    if (hasRealOutputParents) {
+      inputs.releaseUnchangedCopies(
+          input ->
+              outputs.stream()
+                      .noneMatch(
+                          output ->
+                              FileTrees.isWithin(output, input)
+                                  || FileTrees.isWithin(input, output))
+                  && hasRealParent(input));
+    }
+  }
+
+  /** Undoes {@link #releaseUnneededInputs}. */
+  void restoreInputs() throws IOException, InterruptedException {
+    inputs.restoreReleasedCopies();
+  }
+
+  /** Precedes the deletion of this directory. Other attempts get its inputs if {@code isUnused}. */
+  void releaseInputs(boolean isUnused) {
+    inputs.releaseAllCopies(input -> isUnused && hasRealParent(input));
+  }
+
+  private boolean hasRealParent(String path) {
+    try {
+      return isRealDirectory(directory.resolve(path).resolveSibling(""));
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Successive tasks mostly write to the same few directories, which are worth reusing. */
@@ -135,6 +137,7 @@ final class PrivateDirectory {
                 + "\" is behind a symbolic link that leaves the working directory");
       }
     }
+    hasRealOutputParents = !isRealByParent.containsValue(false);
   }
 
   /** Returns whether {@code path} is a directory with no symbolic link on its way from this one. */
@@ -157,99 +160,5 @@ final class PrivateDirectory {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);
     return new TreeScanner(sink, _ -> true, aliases).scanPaths(directory, outputs);
-  }
-
-  /** Sets {@link #hasInputs}, or else what the next try needs. */
-  private void tryPrepareInputs(
-      AttemptSpecification specification, Reservation reservation, TreeWriter writer)
-      throws IOException, InterruptedException {
-    List<RemoteTree> inputs = new ArrayList<>();
-    Map<Digest, List<WorkerAddress>> earlierConsumers = new HashMap<>();
-    for (InputHandle handle : specification.getInputsList()) {
-      if (handle.getEarlierConsumersCount() > 0) {
-        earlierConsumers.put(
-            handle.getEntry().getFile(),
-            handle.getEarlierConsumersList().stream().map(specification::getWorkers).toList());
-      }
-      RemoteTree tree =
-          new RemoteTree(
-              handle.getEntry(),
-              handle.getHoldersList().stream().map(specification::getWorkers).toList());
-      inputs.add(
-          handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
-    }
-    long measuredBytes = fetcher.fetchListings(inputs, listingBytes, reservation);
-    if (measuredBytes > listingBytes) {
-      // Each level may be larger again, and doubling bounds the number of tries.
-      listingBytes = Math.max(measuredBytes, 2 * listingBytes);
-      return;
-    }
-    fetcher.fetchTrees(inputs, earlierConsumers, reservation);
-    inputEntries = inputs.stream().map(RemoteTree::entry).toList();
-    writeInputs(inputEntries, writer);
-  }
-
-  private void writeInputs(List<FileEntry> inputs, TreeWriter writer)
-      throws IOException, InterruptedException {
-    long copiedBytes = 0;
-    for (FileEntry input : inputs) {
-      copiedBytes += estimateCopyBytes(input);
-    }
-    Optional<SpaceClaim> acquired = inputSpace.acquireSpaceUnlessHeld(copiedBytes);
-    if (acquired.isEmpty()) {
-      awaitedBytes = OptionalLong.of(copiedBytes);
-      return;
-    }
-    try (SpaceClaim claim = acquired.get()) {
-      store.getSpace().evictBlobs(0);
-      BlobSource blobs =
-          (digest, output) -> {
-            store.copyBlob(digest, output);
-            claim.recordWrite(roundUpToBlocks(digest));
-          };
-      for (FileEntry input : inputs) {
-        // Directories would merge, and an input replaces what a source directory has at its path.
-        if (input.hasDirectory()) {
-          writer.clearPath(input.getPath());
-        }
-        writer.writeTree(input, blobs);
-      }
-    }
-    hasInputs = true;
-  }
-
-  /** A directory counts with the size of its listing, which {@link TreeWriter} also reads. */
-  private long estimateCopyBytes(FileEntry entry) throws IOException {
-    if (!entry.hasDirectory()) {
-      return roundUpToBlocks(entry.getFile());
-    }
-    long totalBytes = roundUpToBlocks(entry.getDirectory());
-    for (FileEntry child : FileTrees.readEntries(entry, store)) {
-      totalBytes += estimateCopyBytes(child);
-    }
-    return totalBytes;
-  }
-
-  private static long roundUpToBlocks(Digest blob) {
-    return Math.ceilDiv(blob.getSizeBytes(), BLOCK_BYTES) * BLOCK_BYTES;
-  }
-
-  /** Fetches only the directories on the way to {@code path}. */
-  private RemoteTree findSubtree(RemoteTree root, String path, Reservation reservation)
-      throws IOException, InterruptedException {
-    FileEntry entry = root.entry();
-    while (!entry.getPath().equals(path)) {
-      if (entry.hasDirectory()) {
-        fetcher.fetchBlobs(Map.of(entry.getDirectory(), root.holders()), reservation);
-      }
-      entry =
-          FileTrees.findChildToward(entry, path, store)
-              .orElseThrow(
-                  () ->
-                      new InvalidTreeException(
-                          "input \"%s\" does not exist in the output \"%s\""
-                              .formatted(path, root.entry().getPath())));
-    }
-    return new RemoteTree(entry, root.holders());
   }
 }

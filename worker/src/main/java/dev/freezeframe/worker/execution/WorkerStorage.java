@@ -50,6 +50,7 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
   private final TaskLogs logs;
   private final DiskMonitor diskMonitor;
   private final LayerCache layers;
+  private final InputPool inputPool;
   private final ScratchDirectories scratchDirectories;
   private final InputMemory inputMemory = new InputMemory(Runtime.getRuntime().maxMemory() / 3);
   private final LayerIndex layerIndex = new LayerIndex();
@@ -71,7 +72,16 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     this.fetcher = new BlobFetcher(store, client, config.address());
     this.saver = new BundleSaver(store, pins, client, leader, config.address());
     this.layers = new LayerCache(dataDirectory.resolve("layers"), store, fetcher);
-    this.diskMonitor = new DiskMonitor(store.getSpace(), dataDirectory, layers::reclaimSpace);
+    this.inputPool =
+        new InputPool(dataDirectory.resolve("idle-inputs"), store.getSpace(), config.slots());
+    this.diskMonitor =
+        new DiskMonitor(
+            store.getSpace(),
+            dataDirectory,
+            () -> {
+              layers.reclaimSpace();
+              inputPool.discardIdleCopies();
+            });
     this.logs = TaskLogs.start(dataDirectory.resolve("task-logs"), store, pins, incarnation);
     this.scrubber =
         new BackgroundLoop(Thread.ofVirtual().name("scrubber"), new Scrubber(store, pins)::runStep);
@@ -187,7 +197,7 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
   public void close() throws IOException {
     scrubber.close();
     diskMonitor.close();
-
+    inputPool.close();
     leader.close();
     pins.close();
   }
@@ -224,6 +234,10 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
 
   InputMemory getInputMemory() {
     return inputMemory;
+  }
+
+  InputPool getInputPool() {
+    return inputPool;
   }
 
   LayerCache getLayers() {

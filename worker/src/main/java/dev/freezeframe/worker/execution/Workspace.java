@@ -13,6 +13,7 @@ import dev.freezeframe.worker.overlay.BuildEnvironment;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
 import dev.freezeframe.worker.sandbox.ExposedDirectory;
 import dev.freezeframe.worker.sandbox.OverlayMount;
+import dev.freezeframe.worker.sandbox.SandboxCapabilities;
 import dev.freezeframe.worker.sandbox.SandboxLauncher;
 import dev.freezeframe.worker.sandbox.SandboxSpecification;
 import dev.freezeframe.worker.sandbox.TemporaryDirectories;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -39,7 +41,7 @@ final class Workspace {
   private final AttemptId attempt;
   private final WorkerStorage storage;
   private final InputSpace.Share inputSpace;
-  private final boolean supportsOverlays;
+  private final SandboxCapabilities capabilities;
   private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
   private volatile Optional<PrivateDirectory> privateDirectory = Optional.empty();
   private Optional<RootMounts> roots = Optional.empty();
@@ -55,21 +57,22 @@ final class Workspace {
       AttemptId attempt,
       WorkerStorage storage,
       InputSpace.Share inputSpace,
-      boolean supportsOverlays) {
+      SandboxCapabilities capabilities) {
     this.attempt = attempt;
     this.storage = storage;
     this.inputSpace = inputSpace;
-    this.supportsOverlays = supportsOverlays;
+    this.capabilities = capabilities;
   }
 
   /** Fetches the inputs and creates the files. {@link #releaseFiles} must precede another try. */
-  void prepareFiles(AttemptSpecification specification) throws IOException, InterruptedException {
+  void prepareFiles(AttemptSpecification specification, long writebackErrorCount)
+      throws IOException, InterruptedException {
     Set<Path> directories =
         new HashSet<>(List.of(PrivateDirectory.PATH, SOCKET_DIRECTORY, SANDBOX_ROOT_MOUNT_POINT));
     if (!specification.hasOverlay()) {
       privateOutputs = specification.getOutputsList();
       directories.addAll(PrivateDirectory.listOutputParents(privateOutputs));
-    } else if (supportsOverlays) {
+    } else if (capabilities.overlays()) {
       roots = Optional.of(new RootMounts(attempt, specification, storage));
       directories.addAll(roots.orElseThrow().acquireLayers());
     } else {
@@ -77,8 +80,16 @@ final class Workspace {
           "a Ninja build needs overlay mounts in a mount namespace, which this worker's machine does not permit");
     }
     scratch = Optional.of(storage.getScratchDirectories().acquireTree(directories));
+    // Without namespaces, a process can outlive its attempt and keep an input open.
     privateDirectory =
-        Optional.of(new PrivateDirectory(getScratchDirectory(), storage, inputSpace));
+        Optional.of(
+            new PrivateDirectory(
+                getScratchDirectory(),
+                storage,
+                inputSpace,
+                capabilities.namespaces()
+                    ? OptionalLong.of(writebackErrorCount)
+                    : OptionalLong.empty()));
     privateDirectory.orElseThrow().prepareFiles(specification, privateOutputs);
     if (roots.isPresent()) {
       roots.get().prepareUpperLayer(getScratchDirectory());
@@ -250,6 +261,18 @@ final class Workspace {
         : List.of();
   }
 
+  /** See {@link PrivateDirectory#releaseUnneededInputs}. No process may be left. */
+  void releaseUnneededInputs() {
+    privateDirectory.ifPresent(directory -> directory.releaseUnneededInputs(privateOutputs));
+  }
+
+  /** Must precede a command of {@code exec}. */
+  void prepareExec() throws IOException, InterruptedException {
+    if (privateDirectory.isPresent()) {
+      privateDirectory.get().restoreInputs();
+    }
+  }
+
   /** Returns the root of the borrowed tree. Thread-safe. */
   Optional<Path> findScratchDirectory() {
     return scratch.map(ScratchDirectories.Tree::root);
@@ -257,15 +280,19 @@ final class Workspace {
 
   /** Deletes the attempt's files and returns its directories, once no process is left. */
   void releaseFiles() {
-    releaseFiles(storage.getScratchDirectories()::releaseTree);
+    releaseFiles(storage.getScratchDirectories()::releaseTree, /* isUnused= */ true);
   }
 
-  /** Like {@link #releaseFiles}, but no other attempt gets the directories. */
-  void discardFiles() {
-    releaseFiles(storage.getScratchDirectories()::discardTree);
+  /**
+   * Like {@link #releaseFiles}, but no other attempt gets the directories. One can get the inputs
+   * if {@code isUnused} confirms that no process has them.
+   */
+  void discardFiles(boolean isUnused) {
+    releaseFiles(storage.getScratchDirectories()::discardTree, isUnused);
   }
 
-  private void releaseFiles(Consumer<ScratchDirectories.Tree> treeReceiver) {
+  private void releaseFiles(Consumer<ScratchDirectories.Tree> treeReceiver, boolean isUnused) {
+    privateDirectory.ifPresent(directory -> directory.releaseInputs(isUnused));
     roots.ifPresent(RootMounts::releaseLayers);
     Optional<ScratchDirectories.Tree> released = scratch;
     scratch = Optional.empty();

@@ -17,7 +17,7 @@ public final class ErrnoException extends IOException {
   private static final int EPERM = 1;
   static final int EACCES = 13;
   private static final int ENODEV = 19;
-  private static final int EINVAL = 22;
+  static final int EINVAL = 22;
   private static final int ENOSPC = 28;
   private static final int EROFS = 30;
   private static final int ENOSYS = 38;

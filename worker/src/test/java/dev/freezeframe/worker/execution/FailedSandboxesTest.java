@@ -78,12 +78,10 @@ class FailedSandboxesTest {
 
   /** Returns once the sandbox is kept or deleted. */
   private void failTask(int task, long sizeBytes) {
-    sandboxes.addSandbox(createAttemptId(task), SANDBOX);
+    var files = new FakeFiles(sizeBytes, () -> deletedTasks.add(task));
+    sandboxes.addSandbox(createAttemptId(task), SANDBOX, files);
     Thread thread =
-        Thread.startVirtualThread(
-            () ->
-                sandboxes.releaseFiles(
-                    createAttemptId(task), new FakeFiles(sizeBytes, () -> deletedTasks.add(task))));
+        Thread.startVirtualThread(() -> sandboxes.releaseFiles(createAttemptId(task), files));
     await()
         .pollInterval(Duration.ofMillis(1))
         .until(() -> !thread.isAlive() || thread.getState() == Thread.State.TIMED_WAITING);
@@ -97,6 +95,9 @@ class FailedSandboxesTest {
       implements FailedSandboxes.AttemptFiles {
     @Override
     public void releaseReservations() {}
+
+    @Override
+    public void recordExec() {}
 
     @Override
     public long measureBytes() {

@@ -32,6 +32,7 @@ class InputSpaceTest {
         new InputSpace(
             BlobStore.open(directory, Long.MAX_VALUE).getSpace(),
             () -> availableBytes,
+            _ -> {},
             InputSpace.POLL_INTERVAL.multipliedBy(TIMEOUT_POLL_COUNT));
   }
 
