@@ -6,6 +6,7 @@ import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.WorkflowObserver;
@@ -44,7 +45,7 @@ final class Workspace {
   private final SandboxCapabilities capabilities;
   private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
   private volatile Optional<PrivateDirectory> privateDirectory = Optional.empty();
-  private Optional<RootMounts> roots = Optional.empty();
+  private volatile Optional<RootMounts> roots = Optional.empty();
   private Optional<AccessRecorder> recorder = Optional.empty();
   private TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
 
@@ -271,6 +272,14 @@ final class Workspace {
     if (privateDirectory.isPresent()) {
       privateDirectory.get().restoreInputs();
     }
+    if (roots.isPresent()) {
+      roots.get().fillAllFiles();
+    }
+  }
+
+  /** See {@link LayerFiller#checkTermination}. */
+  Termination checkPlaceholders(Termination termination) {
+    return roots.map(present -> present.checkPlaceholders(termination)).orElse(termination);
   }
 
   /** Returns the root of the borrowed tree. Thread-safe. */
