@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.storage;
 
 import dev.freezeframe.coordinator.reuse.PrivateInputs;
+import dev.freezeframe.coordinator.reuse.SavedEntry;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ArtifactInput;
@@ -13,10 +14,15 @@ import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Derives the specification of a task's current attempt from replicated state. Free of I/O. */
 final class SpecificationBuilder {
+  /** With fewer, a worker of a large cluster rarely gets two of them. */
+  private static final int MIN_HOT_DEPENDENT_COUNT = 32;
+
   private final RunView run;
   private final InputHandles handles;
   private final AttemptSpecification.Builder specification = AttemptSpecification.newBuilder();
@@ -58,10 +64,23 @@ final class SpecificationBuilder {
     for (int receiver : plan.getReceiversList()) {
       specification.putReceiverNames(receiver, graph.getTaskName(receiver));
     }
-    PrivateInputs.listInputs(run, task)
-        .forEach(input -> specification.addInputs(handles.createHandle(input)));
+    addInputs(task);
     addRoots(task);
     return specification.addAllWorkers(handles.listWorkers()).build();
+  }
+
+  private void addInputs(int task) {
+    Set<String> hotPaths =
+        run.graph().getPrivateInputs(task).getArtifactInputsList().stream()
+            .filter(
+                input ->
+                    run.graph().getDependentCount(input.getProducer()) >= MIN_HOT_DEPENDENT_COUNT)
+            .map(ArtifactInput::getPath)
+            .collect(Collectors.toSet());
+    for (SavedEntry input : PrivateInputs.listInputs(run, task)) {
+      specification.addInputs(
+          handles.createHandle(input).setIsHot(hotPaths.contains(input.path())));
+    }
   }
 
   /** A phony task needs no files, unless a restart has given it a command. */

@@ -25,6 +25,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,7 @@ final class InputCopies {
 
   private final List<PooledInput> pooledInputs = new ArrayList<>();
   private final List<RemoteTree> releasedInputs = new ArrayList<>();
+  private final Set<String> hotPaths = new HashSet<>();
 
   /** The holders of the inputs that were not fetched, because the pool had a copy. */
   private final Set<WorkerAddress> reusedInputHolders = new LinkedHashSet<>();
@@ -128,6 +130,9 @@ final class InputCopies {
               handle.getHoldersList().stream().map(specification::getWorkers).toList());
       inputs.add(
           handle.hasInnerPath() ? findSubtree(tree, handle.getInnerPath(), reservation) : tree);
+      if (handle.getIsHot()) {
+        hotPaths.add(inputs.getLast().entry().getPath());
+      }
     }
     inputEntries = inputs.stream().map(RemoteTree::entry).toList();
     Map<Integer, InputPool.Copy> copiesByIndex = new HashMap<>();
@@ -204,6 +209,9 @@ final class InputCopies {
     Optional<InputPool.Key> key = findKey(input);
     // Directories would merge, and an input replaces what a source directory has at its path.
     if (key.isPresent() && copyBytes >= InputPool.MIN_COPY_BYTES) {
+      if (hotPaths.contains(entry.getPath())) {
+        pool.markHot(key.get());
+      }
       pool.acquireOrWriteCopy(
               key.get(),
               writer.clearPath(entry.getPath()),

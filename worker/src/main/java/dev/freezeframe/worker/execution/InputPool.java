@@ -49,6 +49,7 @@ final class InputPool implements AutoCloseable {
   /** A copy that few attempts have used is deleted before the kernel writes it to the disk. */
   private static final Duration IDLE_TIMEOUT_PER_USE = Duration.ofSeconds(2);
 
+  private static final Duration MIN_HOT_IDLE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration MAX_IDLE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration EVICTION_INTERVAL = Duration.ofMillis(500);
 
@@ -72,13 +73,14 @@ final class InputPool implements AutoCloseable {
    */
   record Copy(Key key, WatchedCopy files, long diskBytes, Path idlePath, int useCount) {}
 
-  private record IdleCopy(Copy copy, long releaseNanos) {
+  private record IdleCopy(Copy copy, long releaseNanos, boolean isHot) {
     boolean isIdleFor(Duration duration) {
       return System.nanoTime() - releaseNanos >= duration.toNanos();
     }
 
     boolean isExpired() {
-      return isIdleFor(IDLE_TIMEOUT_PER_USE.multipliedBy(copy.useCount()))
+      return (isIdleFor(IDLE_TIMEOUT_PER_USE.multipliedBy(copy.useCount()))
+              && (!isHot || isIdleFor(MIN_HOT_IDLE_TIMEOUT)))
           || isIdleFor(MAX_IDLE_TIMEOUT);
     }
   }
@@ -100,6 +102,7 @@ final class InputPool implements AutoCloseable {
 
     int writerCount;
     boolean hasSeveralConsumers;
+    boolean isHot;
 
     /** Whether the last copy that left an attempt was of no use to the next. */
     boolean wasDiscarded;
@@ -199,6 +202,21 @@ final class InputPool implements AutoCloseable {
             entry.wasDiscarded |= !isWatched && entry.hasSeveralConsumers;
             entry.changed.signalAll();
           });
+    }
+  }
+
+  /**
+   * Records that more consumers will follow, so that even the first copy of {@code key} is kept.
+   */
+  void markHot(Key key) {
+    lock.lock();
+    try {
+      Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
+      entry.hasSeveralConsumers = true;
+      entry.isHot = true;
+      removeOldEntry();
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -311,7 +329,7 @@ final class InputPool implements AutoCloseable {
         entry -> {
           entry.progressNanos = System.nanoTime();
           entry.wasDiscarded = false;
-          entry.idleCopies.addFirst(new IdleCopy(used, entry.progressNanos));
+          entry.idleCopies.addFirst(new IdleCopy(used, entry.progressNanos, entry.isHot));
           entry.changed.signal();
         });
     return true;

@@ -164,6 +164,15 @@ class InputPoolTest {
   }
 
   @Test
+  void keepsEvenTheFirstCopyOfAHotInput() throws Exception {
+    pool.markHot(KEY);
+
+    assertThat(pool.tryReleaseCopy(writeCopy(TREE).orElseThrow(), root)).isTrue();
+
+    assertThat(pool.acquireCopy(KEY)).isPresent();
+  }
+
+  @Test
   void aSecondConsumerWaitsForTheFirstWriteButNotForALongTask() throws Exception {
     var acquired = new CompletableFuture<Optional<InputPool.Copy>>();
     Thread consumer =
