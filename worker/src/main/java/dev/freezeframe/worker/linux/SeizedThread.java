@@ -291,7 +291,8 @@ public final class SeizedThread {
       try {
         waitForStop();
       } catch (ErrnoException _) {
-        new Ptrace().reapThread(threadId, threadId);
+        int pid = ThreadStatus.readStatus(new ProcessTable(), threadId, threadId).getNumber("Tgid");
+        new Ptrace().reapThread(pid, threadId);
         return;
       }
     }
