@@ -3,10 +3,13 @@ package dev.freezeframe.worker.time;
 import dev.freezeframe.worker.linux.Registers;
 import dev.freezeframe.worker.linux.SeizedThread;
 import dev.freezeframe.worker.linux.Signal;
+import dev.freezeframe.worker.linux.ThreadStatus;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -19,6 +22,10 @@ import java.util.function.Supplier;
 public final class RetainedThreads {
   private static final int PAUSE = 34;
   private static final int SYSCALL_INSTRUCTION_BYTES = 2;
+  private static final int MAX_REFUSAL_COUNT = 10;
+
+  /** All but SIGKILL and SIGSTOP. */
+  private static final long BLOCKABLE_SIGNALS = 0xfffffffffffbfeffL;
 
   private record Translation(int threadId, int tracerId) {}
 
@@ -126,18 +133,35 @@ public final class RetainedThreads {
   private void requestSeizure(int threadId) {
     ParkedThread parked = parkedThreadsById.get(threadId);
     if (parked != null) {
-      var _ =
-          tracer
-              .get()
-              .interruptThread(parked.pid(), threadId)
-              .thenAccept(seized -> checkSeizure(threadId, parked, seized));
+      requestSeizure(threadId, parked, 0);
     }
   }
 
-  private void checkSeizure(int threadId, ParkedThread parked, boolean seized) {
-    if (!seized && parkedThreadsById.remove(threadId, parked) && !TaskAccess.hasExited(threadId)) {
+  private void requestSeizure(int threadId, ParkedThread parked, int refusalCount) {
+    var _ =
+        tracer
+            .get()
+            .interruptThread(parked.pid(), threadId)
+            .thenAccept(
+                seized -> {
+                  if (!seized) {
+                    handleRefusal(threadId, parked, refusalCount + 1);
+                  }
+                });
+  }
+
+  /** A listener traces only briefly, and an exec can have given the ID to another thread. */
+  private void handleRefusal(int threadId, ParkedThread parked, int refusalCount) {
+    ThreadStatus status = ThreadStatus.readStatus(TaskAccess.getTable(), parked.pid(), threadId);
+    if (status.hasExited() || status.getSignalMask("SigBlk") != BLOCKABLE_SIGNALS) {
+      parkedThreadsById.remove(threadId, parked);
+    } else if (refusalCount < MAX_REFUSAL_COUNT
+        || TaskAccess.isWorkerThread(status.getNumber("TracerPid"))) {
+      CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS)
+          .execute(() -> requestSeizure(threadId, parked, refusalCount));
+    } else if (parkedThreadsById.remove(threadId, parked)) {
       leaks.reportVisibleStop(
-          TaskAccess.describeProcess(threadId) + " has a tracer or permits none");
+          TaskAccess.describeProcess(threadId) + " has got a tracer during a slow call");
     }
   }
 }
