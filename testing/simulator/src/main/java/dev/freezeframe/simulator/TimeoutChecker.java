@@ -28,7 +28,7 @@ final class TimeoutChecker {
   private int expiredCount;
   private int expiredCountAtLastMessage;
 
-  /** When the last call timed out, if the gate has stayed open since. */
+  /** When a call last timed out, plus the length of later calls, if the gate has stayed open. */
   private OptionalLong lastTimeoutNanos = OptionalLong.empty();
 
   TimeoutChecker(Simulation simulation, SimulatedAttempt receiver) {
@@ -61,7 +61,9 @@ final class TimeoutChecker {
     if (reply instanceof Reply.Messages) {
       expiredCountAtLastMessage = expiredCount;
     }
-    lastTimeoutNanos = OptionalLong.empty();
+    // The call may have been held, but the time around it counts.
+    long callNanos = simulation.events.getNanoTime() - callStartNanos;
+    lastTimeoutNanos = lastTimeoutNanos.stream().map(nanos -> nanos + callNanos).findAny();
   }
 
   void checkTimeout(Request.Receive receive) {

@@ -44,18 +44,23 @@ final class RunClockTest {
   @Test
   void checkerFindsAClockThatIgnoresAnOutage() {
     startIdleChannel(Duration.ofSeconds(1), /* repeatCount= */ 3);
-    scenario.getWorkerOf(0).getProcess().stall(Duration.ofMillis(2500));
-    var endpoint = scenario.getAttempt(1).endpoint;
 
-    assertThatThrownBy(
-            () -> {
-              for (int round = 0; round < 50; round++) {
-                endpoint.beginClockRound();
-                endpoint.endClockRound(Long.MAX_VALUE);
-                simulation.runFor(Duration.ofMillis(50));
-              }
-            })
-        .hasMessageContaining(Property.NO_FALSE_TIMEOUT.name());
+    assertCheckerFindsAnIgnoredOutage();
+  }
+
+  @Test
+  void checkerCountsTheTimeBetweenPollsDespiteOtherCalls() {
+    scenario.addTask(CONNECT, computeFor(1000)).addReceivers(1);
+    List<Instruction> program = new ArrayList<>(List.of(CONNECT));
+    for (int index = 0; index < 20; index++) {
+      program.add(receiveWithin(Duration.ZERO));
+      program.add(Scenario.SAFEPOINT);
+      program.add(new Instruction.Compute(Duration.ofMillis(300)));
+    }
+    scenario.addTask(_ -> program);
+    scenario.startRun();
+
+    assertCheckerFindsAnIgnoredOutage();
   }
 
   /** The receiver's worker learns of the pause only together with the resume. */
@@ -328,6 +333,21 @@ final class RunClockTest {
     scenario.executeCommand(Commands.createRestart(0));
 
     assertThat(scenario.finishRun()).containsExactly(3, 3, 1);
+  }
+
+  private void assertCheckerFindsAnIgnoredOutage() {
+    scenario.getWorkerOf(0).getProcess().stall(Duration.ofMillis(2500));
+    var endpoint = scenario.getAttempt(1).endpoint;
+
+    assertThatThrownBy(
+            () -> {
+              for (int round = 0; round < 50; round++) {
+                endpoint.beginClockRound();
+                endpoint.endClockRound(Long.MAX_VALUE);
+                simulation.runFor(Duration.ofMillis(50));
+              }
+            })
+        .hasMessageContaining(Property.NO_FALSE_TIMEOUT.name());
   }
 
   private void startIdleChannel(Duration timeout, int repeatCount) {
