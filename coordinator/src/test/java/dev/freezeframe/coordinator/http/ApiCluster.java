@@ -60,7 +60,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -96,7 +95,9 @@ final class ApiCluster implements AutoCloseable {
   /** While false, the worker confirms no directive and reaps no attempt. */
   volatile boolean isWorkerResponsive = true;
 
-  final AtomicInteger confirmationCount = new AtomicInteger();
+  /** While false, a confirmation of leadership is never answered. */
+  volatile boolean isQuorumResponsive = true;
+
   final List<LogRecord> log = Collections.synchronizedList(new ArrayList<>());
 
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
@@ -278,8 +279,9 @@ final class ApiCluster implements AutoCloseable {
 
     @Override
     public void confirmLeadership(Consumer<Boolean> onResult) {
-      confirmationCount.incrementAndGet();
-      thread.execute(() -> onResult.accept(index == leaderIndex));
+      if (isQuorumResponsive) {
+        thread.execute(() -> onResult.accept(index == leaderIndex));
+      }
     }
 
     @Override

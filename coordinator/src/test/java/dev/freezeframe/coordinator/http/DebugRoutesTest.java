@@ -35,7 +35,7 @@ class DebugRoutesTest {
   void pauseCostsTwoRecordsAndNoLeadershipConfirmation() {
     String run = startRun(client, "a", "b");
     cluster.log.clear();
-    cluster.confirmationCount.set(0);
+    cluster.isQuorumResponsive = false;
 
     RunStatus status = client.pauseRun(run, createCommand().setReason("link hangs").build());
 
@@ -43,7 +43,6 @@ class DebugRoutesTest {
         .extracting(LogRecord::getKindCase)
         .containsExactly(
             LogRecord.KindCase.EPOCH_COMMAND, LogRecord.KindCase.FREEZE_COMPLETED_EPOCH);
-    assertThat(cluster.confirmationCount).hasValue(0);
     assertThat(status)
         .extracting(
             RunStatus::state, RunStatus::commandEpoch, RunStatus::pausedBy, RunStatus::pauseReason)
