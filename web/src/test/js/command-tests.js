@@ -72,12 +72,15 @@ export function registerCommandTests() {
 
     await openTab(page, "Tasks");
     await getButton(await selectTask(page, "idle"), "Restart…").click();
-    await page.getByRole("dialog").getByLabel("Command").fill("echo fixed");
+    await page.getByRole("dialog").getByRole("textbox", { name: "Command" }).fill("echo fixed");
     await page.goBack();
     await page.getByRole("dialog").waitFor({ state: "detached" });
     await page.goForward();
     await getButton(page, "Restart…").click();
-    assert.equal(await page.getByRole("dialog").getByLabel("Command").inputValue(), "echo fixed");
+    assert.equal(
+      await page.getByRole("dialog").getByRole("textbox", { name: "Command" }).inputValue(),
+      "echo fixed",
+    );
     await page.evaluate(() => history.go(-2));
     await page.getByRole("dialog").waitFor({ state: "detached" });
 
@@ -90,12 +93,12 @@ export function registerCommandTests() {
     const page = await openRun(run);
     await getButton(await selectTask(page, "only"), "Restart…").click();
     const dialog = page.getByRole("dialog");
-    await dialog.getByLabel("Command").fill("echo edited");
+    await dialog.getByRole("textbox", { name: "Command" }).fill("echo edited");
     await callApi(`runs/${run}/restart`, { task: "only", command: "echo other" });
     await getButton(dialog, "Restart").click();
     await dialog.getByText("confirm again").waitFor();
 
-    await dialog.getByLabel("Command").fill("echo original");
+    await dialog.getByRole("textbox", { name: "Command" }).fill("echo original");
     await getButton(dialog, "Restart").click();
     await dialog.waitFor({ state: "detached" });
 

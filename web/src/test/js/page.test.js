@@ -116,7 +116,10 @@ describe("the web page", () => {
       .waitFor();
 
     await getButton(page, "Restart…").click();
-    await page.getByRole("dialog").getByLabel("Command").fill(`${LINK_COMMAND} -lm`);
+    await page
+      .getByRole("dialog")
+      .getByRole("textbox", { name: "Command" })
+      .fill(`${LINK_COMMAND} -lm`);
     await restartAndFinishBuild(page, run);
   });
 
@@ -183,7 +186,10 @@ time.sleep(600)`;
     const [firstPage, secondPage] = [await openRun(run), await openRun(run)];
     await secondPage.getByRole("link", { name: "idle" }).click();
     await getButton(secondPage, "Restart…").click();
-    await secondPage.getByRole("dialog").getByLabel("Command").fill("echo fixed");
+    await secondPage
+      .getByRole("dialog")
+      .getByRole("textbox", { name: "Command" })
+      .fill("echo fixed");
 
     await getButton(firstPage, "Pause").click();
     await secondPage.getByText("Epoch 2: pause by admin").waitFor();

@@ -44,7 +44,7 @@ export function registerStatementTests() {
     await getButton(panel, "Restart…").click();
     const dialog = page.getByRole("dialog");
     await dialog.getByText("The failed run starts again, with 1 task").waitFor();
-    await dialog.getByLabel("Command", { exact: true }).fill("true mine");
+    await dialog.getByRole("textbox", { name: "Command" }).fill("true mine");
     await callApi(`runs/${run}/restart`, { task: "broken", command: "false theirs" });
     await cluster.runCommand("wait", run).catch(() => {});
 
