@@ -8,13 +8,13 @@ import java.lang.management.ManagementFactory;
  * {@code descriptorLimit}, so Raft can always open its files and reach the other replicas.
  */
 public record DescriptorBudget(long descriptorLimit) {
+  /** For other replicas and joining workers, which make calls without having a session. */
+  public static final int INBOUND_CALL_CONNECTION_COUNT = 64;
+
   /** For the JVM, Raft, event loops, and connections that are being refused. */
   private static final int RESERVED_COUNT = 512;
 
   private static final int MAX_HTTP_CONNECTION_COUNT = 16_384;
-
-  /** One for its session and one for its calls. */
-  private static final int CONNECTIONS_PER_WORKER = 2;
 
   private static final int MIN_SHARED_COUNT = 256;
 
@@ -34,7 +34,7 @@ public record DescriptorBudget(long descriptorLimit) {
 
   /** Leaves a sixteenth of the descriptors to the coordinator's own calls to workers. */
   public int getMaxWorkerCount() {
-    return (getMaxNodeConnectionCount() - getSharedCount() / 16) / CONNECTIONS_PER_WORKER;
+    return getMaxNodeConnectionCount() - getSharedCount() / 16 - INBOUND_CALL_CONNECTION_COUNT;
   }
 
   private int getSharedCount() {

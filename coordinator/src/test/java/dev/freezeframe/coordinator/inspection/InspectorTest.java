@@ -431,9 +431,6 @@ class InspectorTest {
       throw new RpcException(RpcErrorCode.NOT_FOUND, "no messages");
     }
 
-    @Override
-    public void retainConnection(NodeAddress address) {}
-
     private static CutParts createParts(CutPartsRequest request) {
       AttemptId attempt = request.getAttempts(0);
       CutPart.Builder part = CutPart.newBuilder().setAttempt(attempt);

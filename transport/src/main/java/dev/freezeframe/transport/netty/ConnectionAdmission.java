@@ -1,7 +1,10 @@
 package dev.freezeframe.transport.netty;
 
+import dev.freezeframe.transport.DescriptorBudget;
 import dev.freezeframe.transport.TrafficClass;
 import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -20,12 +23,12 @@ final class ConnectionAdmission {
 
   private static final int MAX_REFUSAL_COUNT = 32;
 
-  /** Other replicas, and workers that are joining, make calls without having a session. */
-  private static final int EXTRA_DATA_CONNECTION_COUNT = 64;
-
   private final int maxWorkerCount;
   private final Semaphore controlPermits;
-  private final Semaphore dataPermits;
+
+  /** Shared by both classes, so that as many workers can join at once as can have a session. */
+  private final Semaphore connectionPermits;
+
   private final Semaphore refusalPermits = new Semaphore(MAX_REFUSAL_COUNT);
 
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -33,9 +36,12 @@ final class ConnectionAdmission {
   ConnectionAdmission(int maxWorkerCount) {
     this.maxWorkerCount = maxWorkerCount;
     controlPermits = new Semaphore(maxWorkerCount);
-    dataPermits =
+    connectionPermits =
         new Semaphore(
-            Math.clamp((long) maxWorkerCount + EXTRA_DATA_CONNECTION_COUNT, 0, Integer.MAX_VALUE));
+            Math.clamp(
+                (long) maxWorkerCount + DescriptorBudget.INBOUND_CALL_CONNECTION_COUNT,
+                0,
+                Integer.MAX_VALUE));
   }
 
   /** The channel counts until it is closed. */
@@ -43,13 +49,13 @@ final class ConnectionAdmission {
     boolean isAdmitted =
         switch (trafficClass) {
           case CONSENSUS -> true;
-          case CONTROL -> tryAcquire(controlPermits, channel);
-          case DATA -> tryAcquire(dataPermits, channel);
+          case CONTROL -> tryAcquire(channel, controlPermits, connectionPermits);
+          case DATA -> tryAcquire(channel, connectionPermits);
         };
     if (isAdmitted) {
       return Decision.ADMIT;
     }
-    return tryAcquire(refusalPermits, channel) ? Decision.REFUSE : Decision.CLOSE;
+    return tryAcquire(channel, refusalPermits) ? Decision.REFUSE : Decision.CLOSE;
   }
 
   /** Returns the number of accepted connections, other than those of Raft. */
@@ -62,18 +68,24 @@ final class ConnectionAdmission {
         .formatted(maxWorkerCount);
   }
 
-  private boolean tryAcquire(Semaphore permits, Channel channel) {
-    boolean isAcquired = permits.tryAcquire();
-    if (isAcquired) {
-      connectionCount.incrementAndGet();
-      channel
-          .closeFuture()
-          .addListener(
-              _ -> {
-                connectionCount.decrementAndGet();
-                permits.release();
-              });
+  /** Takes a permit from each of {@code semaphores}, or from none. */
+  private boolean tryAcquire(Channel channel, Semaphore... semaphores) {
+    List<Semaphore> acquired = new ArrayList<>();
+    for (Semaphore semaphore : semaphores) {
+      if (!semaphore.tryAcquire()) {
+        acquired.forEach(Semaphore::release);
+        return false;
+      }
+      acquired.add(semaphore);
     }
-    return isAcquired;
+    connectionCount.incrementAndGet();
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              connectionCount.decrementAndGet();
+              acquired.forEach(Semaphore::release);
+            });
+    return true;
   }
 }

@@ -13,7 +13,10 @@ import dev.freezeframe.transport.rpc.RpcClient;
 import dev.freezeframe.transport.rpc.RpcDispatcher;
 import dev.freezeframe.transport.rpc.RpcServer;
 import dev.freezeframe.transport.rpc.Transport;
+import dev.freezeframe.transport.rpc.TunneledCalls;
 import dev.freezeframe.transport.tls.NodeCredentials;
+import dev.freezeframe.transport.tunnel.CarrierHandler;
+import dev.freezeframe.transport.tunnel.TunnelScheduler;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -47,6 +50,7 @@ public final class NettyTransport implements Transport {
   private final EventLoopGroup consensusGroup;
   private final EventLoop controlExecutor;
   private final Map<String, InboundHandshake.Registration> services = new ConcurrentHashMap<>();
+  private final Map<EventLoop, TunnelScheduler> tunnelSchedulers = new ConcurrentHashMap<>();
   private final ConnectionAdmission admission;
   private final PooledRpcClient rpcClient;
   private final RpcDispatcher rpcDispatcher = new RpcDispatcher();
@@ -115,7 +119,12 @@ public final class NettyTransport implements Transport {
 
   @Override
   public void registerService(FrameService service, Supplier<FrameHandler> handlerFactory) {
-    var registration = new InboundHandshake.Registration(service, handlerFactory);
+    var registration =
+        new InboundHandshake.Registration(
+            service,
+            service.carriesCalls()
+                ? () -> addTunnel(handlerFactory.get(), rpcDispatcher::createSession)
+                : handlerFactory);
     if (services.putIfAbsent(service.name(), registration) != null) {
       throw new IllegalStateException("service '" + service.name() + "' is already registered");
     }
@@ -160,7 +169,12 @@ public final class NettyTransport implements Transport {
   @Override
   public FrameConnection connectPersistently(
       NodeAddress address, FrameService service, FrameHandler handler) {
-    return PersistentConnection.start(createDialer(address, service), handler);
+    Dialer dialer = createDialer(address, service);
+    if (!service.carriesCalls()) {
+      return PersistentConnection.start(dialer, handler, () -> {});
+    }
+    TunneledCalls calls = rpcClient.addTunnel(address);
+    return PersistentConnection.start(dialer, addTunnel(handler, calls::getHandler), calls::close);
   }
 
   @Override
@@ -205,6 +219,13 @@ public final class NettyTransport implements Transport {
             tls.createServerHandler(channel),
             new FrameDecoder(),
             new InboundHandshake(services, refusal));
+  }
+
+  private FrameHandler addTunnel(FrameHandler handler, Supplier<FrameHandler> tunnelHandlers) {
+    TunnelScheduler scheduler =
+        tunnelSchedulers.computeIfAbsent(
+            dataGroup.next(), eventLoop -> new TunnelScheduler(eventLoop, System::nanoTime));
+    return new CarrierHandler(handler, tunnelHandlers, scheduler);
   }
 
   private Dialer createDialer(NodeAddress address, FrameService service) {

@@ -50,6 +50,7 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
 
   private final Dialer dialer;
   private final FrameHandler handler;
+  private final Runnable closeListener;
   private volatile @Nullable NettyConnection current;
   private volatile boolean closed;
   private volatile long lastReceiveNanos;
@@ -62,13 +63,14 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   private int failedHandshakeCount;
   private @Nullable Class<?> loggedFailureType;
 
-  private PersistentConnection(Dialer dialer, FrameHandler handler) {
+  private PersistentConnection(Dialer dialer, FrameHandler handler, Runnable closeListener) {
     this.dialer = dialer;
     this.handler = handler;
+    this.closeListener = closeListener;
   }
 
-  static FrameConnection start(Dialer dialer, FrameHandler handler) {
-    PersistentConnection connection = new PersistentConnection(dialer, handler);
+  static FrameConnection start(Dialer dialer, FrameHandler handler, Runnable closeListener) {
+    PersistentConnection connection = new PersistentConnection(dialer, handler, closeListener);
     EventLoops.executeUnlessShutDown(dialer.eventLoop(), connection::startAttempt);
     return connection;
   }
@@ -99,6 +101,7 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   @Override
   public void close() {
     closed = true;
+    closeListener.run();
     EventLoops.executeUnlessShutDown(
         dialer.eventLoop(),
         () -> {

@@ -14,9 +14,9 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/** The calling end of one pooled connection. */
+/** The calling end of one connection. */
 final class ClientSession implements FrameHandler {
-  private final PooledRpcClient pool;
+  private final SessionOwner owner;
   private final NodeAddress address;
   private final Lock lock = new ReentrantLock();
   private final Condition connectFinished = lock.newCondition();
@@ -30,8 +30,8 @@ final class ClientSession implements FrameHandler {
   private @Nullable FrameConnection openConnection;
   private volatile long lastUseNanos = System.nanoTime();
 
-  ClientSession(PooledRpcClient pool, NodeAddress address) {
-    this.pool = pool;
+  ClientSession(SessionOwner owner, NodeAddress address) {
+    this.owner = owner;
     this.address = address;
   }
 
@@ -79,7 +79,7 @@ final class ClientSession implements FrameHandler {
     } finally {
       lock.unlock();
     }
-    pool.scheduleIdleCheck(this::closeIfIdle);
+    owner.scheduleIdleCheck(this::closeIfIdle);
   }
 
   @Override
@@ -99,7 +99,7 @@ final class ClientSession implements FrameHandler {
 
   @Override
   public void onClosed(FrameConnection connection, IOException cause) {
-    pool.removeSession(address, this);
+    owner.removeSession(this);
     lock.lock();
     try {
       closeCause = cause;
@@ -112,21 +112,23 @@ final class ClientSession implements FrameHandler {
     }
   }
 
+  NodeAddress getAddress() {
+    return address;
+  }
+
   long getLastUseNanos() {
     return lastUseNanos;
   }
 
-  /** Closes the connection unless it is retained or has a stream, and returns whether it did. */
+  /** Closes the connection unless it has a stream, and returns whether it did. */
   boolean closeIfUnused() {
     lock.lock();
     try {
-      if (openConnection == null
-          || pool.isRetained(address)
-          || requireNonNull(multiplexer).getStreamCount() > 0) {
+      if (openConnection == null || requireNonNull(multiplexer).getStreamCount() > 0) {
         return false;
       }
       expired = true;
-      pool.removeSession(address, this);
+      owner.removeSession(this);
       openConnection.close();
       return true;
     } finally {
@@ -139,7 +141,7 @@ final class ClientSession implements FrameHandler {
     try {
       if (usedSinceIdleCheck || !closeIfUnused()) {
         usedSinceIdleCheck = false;
-        pool.scheduleIdleCheck(this::closeIfIdle);
+        owner.scheduleIdleCheck(this::closeIfIdle);
       }
     } finally {
       lock.unlock();

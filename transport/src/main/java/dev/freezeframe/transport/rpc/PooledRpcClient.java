@@ -3,6 +3,7 @@ package dev.freezeframe.transport.rpc;
 import com.google.protobuf.MessageLite;
 import dev.freezeframe.protocol.RpcOpen;
 import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.NodeIdentity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -11,13 +12,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
-/** An {@link RpcClient} with one connection per peer, opened on demand and closed when idle. */
-public final class PooledRpcClient implements RpcClient {
+/**
+ * An {@link RpcClient} with one connection per peer, opened on demand and closed when idle. A peer
+ * that has a tunnel needs none.
+ */
+public final class PooledRpcClient implements RpcClient, SessionOwner {
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMinutes(1);
 
   /** One task may fetch from every other worker, and each TLS connection holds native memory. */
@@ -25,17 +27,12 @@ public final class PooledRpcClient implements RpcClient {
 
   private static final int EVICTION_DIVISOR = 100;
 
-  /** Keeps the handshakes of all workers out of a failover, and apart from each other. */
-  private static final long MIN_EAGER_CONNECT_DELAY_MS = 1_500;
-
-  private static final long MAX_EAGER_CONNECT_DELAY_MS = 6_000;
-
   private final Transport transport;
   private final IntSupplier connectionLimit;
   private final Executor idleCheckExecutor;
   private final Map<NodeAddress, ClientSession> sessions = new ConcurrentHashMap<>();
   private final Map<Integer, RpcClient> parallelClients = new ConcurrentHashMap<>();
-  private volatile @Nullable NodeAddress retainedAddress;
+  private final Map<NodeIdentity, TunneledCalls> tunnels = new ConcurrentHashMap<>();
 
   public PooledRpcClient(Transport transport) {
     this(transport, IDLE_CHECK_INTERVAL);
@@ -81,19 +78,12 @@ public final class PooledRpcClient implements RpcClient {
     return startStream(address, request, WaitTimeout.forEachWait(method.name(), idleTimeout));
   }
 
-  @Override
-  public void retainConnection(NodeAddress address) {
-    retainedAddress = address;
-    long delayMs =
-        ThreadLocalRandom.current()
-            .nextLong(MIN_EAGER_CONNECT_DELAY_MS, MAX_EAGER_CONNECT_DELAY_MS);
-    CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-        .execute(
-            () -> {
-              if (isRetained(address)) {
-                getSession(address);
-              }
-            });
+  /** Sends all calls to the node at {@code address} through the result, until that is closed. */
+  public TunneledCalls addTunnel(NodeAddress address) {
+    TunneledCalls calls =
+        new TunneledCalls(address, closed -> tunnels.remove(address.identity(), closed));
+    tunnels.put(address.identity(), calls);
+    return calls;
   }
 
   @Override
@@ -103,16 +93,14 @@ public final class PooledRpcClient implements RpcClient {
         : parallelClients.computeIfAbsent(connectionIndex, _ -> new PooledRpcClient(transport));
   }
 
-  boolean isRetained(NodeAddress address) {
-    return address.equals(retainedAddress);
-  }
-
-  void scheduleIdleCheck(Runnable check) {
+  @Override
+  public void scheduleIdleCheck(Runnable check) {
     idleCheckExecutor.execute(check);
   }
 
-  void removeSession(NodeAddress address, ClientSession session) {
-    sessions.remove(address, session);
+  @Override
+  public void removeSession(ClientSession session) {
+    sessions.remove(session.getAddress(), session);
   }
 
   private RpcStream startStream(NodeAddress address, MessageLite request, WaitTimeout timeout)
@@ -132,6 +120,10 @@ public final class PooledRpcClient implements RpcClient {
   }
 
   private ClientSession getSession(NodeAddress address) {
+    TunneledCalls tunnel = tunnels.get(address.identity());
+    if (tunnel != null) {
+      return tunnel.getSession();
+    }
     ClientSession created = new ClientSession(this, address);
     ClientSession existing = sessions.putIfAbsent(address, created);
     if (existing != null) {

@@ -20,12 +20,6 @@ public interface RpcClient {
       throws RpcException;
 
   /**
-   * Connects to {@code address} within seconds, and keeps that connection open while it is idle,
-   * until this method is called with another address. Does not block.
-   */
-  void retainConnection(NodeAddress address);
-
-  /**
    * Returns a client whose connections are separate for each {@code connectionIndex}, since
    * networks often limit the rate of one connection. Index 0 is this client.
    */

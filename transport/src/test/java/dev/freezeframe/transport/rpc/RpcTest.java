@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.StringValue;
-import dev.freezeframe.protocol.RpcOpen;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.NodeRole;
@@ -287,25 +286,6 @@ class RpcTest {
       assertThat(expiringClient.call(address, ECHO, REQUEST, TIMEOUT)).isEqualTo(REQUEST);
       Thread.sleep(index % 6);
     }
-  }
-
-  @Test
-  void keepsOnlyTheLastRetainedConnection() throws Exception {
-    PooledRpcClient pool = new PooledRpcClient(clientTransport);
-    ClientSession session = new ClientSession(pool, address);
-    clientTransport.connect(address, RpcDispatcher.SERVICE, session);
-    session
-        .openStream(
-            RpcOpen.newBuilder().setMethod(ECHO.name()).build(),
-            WaitTimeout.forWholeCall(ECHO.name(), TIMEOUT))
-        .orElseThrow()
-        .close();
-
-    pool.retainConnection(address);
-    assertThat(session.closeIfUnused()).isFalse();
-
-    pool.retainConnection(TestCluster.listenOnPort(serverTransport, 0));
-    assertThat(session.closeIfUnused()).isTrue();
   }
 
   private void registerEchoStream() {

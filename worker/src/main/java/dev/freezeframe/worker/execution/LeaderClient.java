@@ -53,8 +53,6 @@ final class LeaderClient implements AutoCloseable {
   synchronized void setLeader(NodeAddress coordinator) {
     if (!leader.equals(Optional.of(coordinator))) {
       leader = Optional.of(coordinator);
-      // Otherwise the first tasks of a large run wait for thousands of TLS handshakes.
-      rpc.retainConnection(coordinator);
       callExecutor.shutdownNow();
       callExecutor = Executors.newVirtualThreadPerTaskExecutor();
     }

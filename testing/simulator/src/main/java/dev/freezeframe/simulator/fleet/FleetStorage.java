@@ -57,7 +57,6 @@ final class FleetStorage {
 
   void setLeader(NodeAddress leader) {
     this.leader = leader;
-    rpc.retainConnection(leader);
   }
 
   /** Retries until the leader answers or the thread is interrupted. */

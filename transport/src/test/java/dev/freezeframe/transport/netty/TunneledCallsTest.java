@@ -1,0 +1,259 @@
+package dev.freezeframe.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.freezeframe.transport.ControlServices;
+import dev.freezeframe.transport.DescriptorBudget;
+import dev.freezeframe.transport.FrameConnection;
+import dev.freezeframe.transport.FrameHandler;
+import dev.freezeframe.transport.NodeAddress;
+import dev.freezeframe.transport.NodeIdentity;
+import dev.freezeframe.transport.NodeRole;
+import dev.freezeframe.transport.TestCluster;
+import dev.freezeframe.transport.rpc.RpcDispatcher;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcMethod;
+import dev.freezeframe.transport.rpc.RpcStream;
+import dev.freezeframe.transport.rpc.StreamMethod;
+import dev.freezeframe.transport.rpc.Transport;
+import dev.freezeframe.transport.tls.CertificateAuthority;
+import dev.freezeframe.transport.tls.NodeCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A worker's calls to a replica, inside its control connection. */
+@Timeout(120)
+class TunneledCallsTest {
+  private static final int WORKER_COUNT = 100;
+  private static final Duration TIMEOUT = Duration.ofSeconds(100);
+  private static final RpcMethod<BytesValue, BytesValue> ECHO =
+      RpcMethod.of("echo", BytesValue.parser(), BytesValue.parser(), NodeRole.WORKER);
+  private static final StreamMethod<BytesValue> STREAM =
+      new StreamMethod<>("stream", BytesValue.parser(), Set.of(NodeRole.WORKER));
+  private static final BytesValue REQUEST = createRequest(1_000);
+
+  private final CertificateAuthority authority = CertificateAuthority.create("test");
+  private final RecordingHandler replicaEvents = new RecordingHandler();
+  private final RecordingHandler workerEvents = new RecordingHandler();
+
+  @AutoClose("shutdownNow")
+  private final ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor();
+
+  @AutoClose private NettyTransport replica;
+  @AutoClose private NettyTransport worker;
+  private NodeAddress address;
+
+  @BeforeEach
+  void startNodes() throws IOException {
+    startReplica(0);
+    worker = NettyTransport.create(issueCredentials(NodeIdentity.ofWorker("worker")));
+  }
+
+  @Test
+  void eachWorkerTakesOneDescriptorAlsoAfterTheReplicaRestarts() throws Exception {
+    List<Callable<BytesValue>> calls = new ArrayList<>();
+    List<Transport> workers = new ArrayList<>();
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      Transport transport =
+          worker.createOnSameThreads(issueCredentials(NodeIdentity.ofWorker("worker-" + index)));
+      workers.add(transport);
+      calls.add(() -> transport.getRpcClient().call(address, ECHO, REQUEST, TIMEOUT));
+    }
+
+    workers.forEach(
+        transport ->
+            transport.connectPersistently(address, ControlServices.COORDINATOR, workerEvents));
+    assertAllCallsSucceed(calls);
+    assertThat(countAcceptedDescriptors()).isEqualTo(WORKER_COUNT);
+
+    replica.close();
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      workerEvents.closed.take();
+    }
+    startReplica(address.port());
+    assertAllCallsSucceed(calls);
+    assertThat(countAcceptedDescriptors()).isEqualTo(WORKER_COUNT);
+  }
+
+  @Test
+  void carriesLargeRequestsAndReplies() throws Exception {
+    worker.connectPersistently(address, ControlServices.COORDINATOR, workerEvents);
+    BytesValue request = createRequest(9_000_000);
+
+    assertThat(worker.getRpcClient().call(address, ECHO, request, TIMEOUT)).isEqualTo(request);
+    assertThat(countAcceptedDescriptors()).isOne();
+    assertThat(workerEvents.frames).isEmpty();
+    assertThat(replicaEvents.frames).isEmpty();
+  }
+
+  @Test
+  void directiveOvertakesAReplyThatWasWrittenBeforeIt() throws Exception {
+    Semaphore replyGate = new Semaphore(0);
+    CompletableFuture<Boolean> handlerStarted = new CompletableFuture<>();
+    CompletableFuture<Boolean> replyWritten = new CompletableFuture<>();
+    // One chunk, which the stream queues without waiting.
+    byte[] reply = new byte[256 << 10];
+    replica
+        .getRpcServer()
+        .registerStream(
+            STREAM,
+            (_, _, stream) -> {
+              handlerStarted.complete(true);
+              replyGate.acquire();
+              stream.getOutputStream().write(reply);
+              replyWritten.complete(true);
+            });
+    Semaphore directiveGate = new Semaphore(0);
+    CompletableFuture<Boolean> directiveReceived = new CompletableFuture<>();
+    FrameHandler blockingHandler =
+        (_, _) -> {
+          directiveReceived.complete(true);
+          directiveGate.acquireUninterruptibly();
+        };
+    worker.connectPersistently(address, ControlServices.COORDINATOR, blockingHandler);
+    FrameConnection session = replicaEvents.opened.take();
+    RpcStream stream = worker.getRpcClient().openStream(address, STREAM, REQUEST, TIMEOUT);
+    handlerStarted.get();
+
+    // The worker reads nothing until both the reply and the directive have been sent.
+    Semaphore readGate = new Semaphore(0);
+    CompletableFuture<Boolean> readingStopped = new CompletableFuture<>();
+    worker
+        .getControlExecutor()
+        .execute(
+            () -> {
+              readingStopped.complete(true);
+              readGate.acquireUninterruptibly();
+            });
+    readingStopped.get();
+    replyGate.release();
+    replyWritten.get();
+    session.send(REQUEST);
+    readGate.release();
+    directiveReceived.get();
+
+    // The rest of the reply is behind the directive, whose handler is blocked.
+    Future<byte[]> received = callers.submit(() -> stream.getInputStream().readAllBytes());
+    try {
+      assertThatThrownBy(() -> received.get(200, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+    } finally {
+      directiveGate.release();
+    }
+    assertThat(received.get()).isEqualTo(reply);
+  }
+
+  @Test
+  void openStreamFailsWithTheConnectionAndTheNextCallUsesItsSuccessor() throws Exception {
+    replica.getRpcServer().registerStream(STREAM, (_, _, stream) -> stream.getInputStream().read());
+    worker.connectPersistently(address, ControlServices.COORDINATOR, workerEvents);
+    RpcStream stream = worker.getRpcClient().openStream(address, STREAM, REQUEST, TIMEOUT);
+
+    replicaEvents.opened.take().close();
+
+    assertThat(catchThrowableOfType(RpcException.class, stream.getInputStream()::read).getCode())
+        .isEqualTo(RpcErrorCode.UNAVAILABLE);
+    assertThat(worker.getRpcClient().call(address, ECHO, REQUEST, TIMEOUT)).isEqualTo(REQUEST);
+    assertThat(countAcceptedDescriptors()).isOne();
+  }
+
+  @Test
+  void callsUseAPooledConnectionOnceThePersistentOneIsClosed() throws Exception {
+    worker.connectPersistently(address, ControlServices.COORDINATOR, workerEvents).close();
+
+    assertThat(worker.getRpcClient().call(address, ECHO, REQUEST, TIMEOUT)).isEqualTo(REQUEST);
+  }
+
+  @Test
+  void joiningWorkersShareTheDescriptorsOfTheSessions() throws Exception {
+    for (int index = 0;
+        index < WORKER_COUNT + DescriptorBudget.INBOUND_CALL_CONNECTION_COUNT;
+        index++) {
+      worker.connect(address, RpcDispatcher.SERVICE, workerEvents);
+      workerEvents.opened.take();
+    }
+
+    worker.connect(address, ControlServices.COORDINATOR, workerEvents);
+
+    assertThat(workerEvents.closed.take()).hasMessageContaining("at its capacity");
+  }
+
+  private void assertAllCallsSucceed(List<Callable<BytesValue>> calls) throws Exception {
+    for (Future<BytesValue> reply : callers.invokeAll(calls)) {
+      assertThat(reply.get()).isEqualTo(REQUEST);
+    }
+  }
+
+  private void startReplica(int port) throws IOException {
+    replica =
+        NettyTransport.create(issueCredentials(NodeIdentity.ofCoordinator("leader")), WORKER_COUNT);
+    replica.registerService(ControlServices.COORDINATOR, () -> replicaEvents);
+    replica.getRpcServer().registerMethod(ECHO, (_, request) -> request);
+    address = TestCluster.listenOnPort(replica, port);
+  }
+
+  private NodeCredentials issueCredentials(NodeIdentity identity) {
+    return authority.issueCredentials(identity, List.of());
+  }
+
+  /** Counts this process's descriptors of established sockets whose local port is the replica's. */
+  private long countAcceptedDescriptors() throws IOException {
+    Set<String> openFiles = new HashSet<>();
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors.toList()) {
+        try {
+          openFiles.add(Files.readSymbolicLink(descriptor).toString());
+        } catch (NoSuchFileException _) {
+          // It has been closed since the listing.
+        }
+      }
+    }
+    List<String> sockets = new ArrayList<>();
+    for (Path table : List.of(Path.of("/proc/self/net/tcp"), Path.of("/proc/self/net/tcp6"))) {
+      if (Files.exists(table)) {
+        sockets.addAll(Files.readAllLines(table));
+      }
+    }
+    // Columns 1, 3 and 9 are the local address, the state and the inode.
+    return sockets.stream()
+        .map(line -> line.trim().split(" +"))
+        .filter(columns -> columns[1].endsWith(":%04X".formatted(address.port())))
+        .filter(columns -> columns[3].equals("01"))
+        .map(columns -> "socket:[" + columns[9] + "]")
+        .distinct()
+        .filter(openFiles::contains)
+        .count();
+  }
+
+  private static BytesValue createRequest(int byteCount) {
+    byte[] content = new byte[byteCount];
+    new Random(1).nextBytes(content);
+    return BytesValue.of(ByteString.copyFrom(content));
+  }
+}
