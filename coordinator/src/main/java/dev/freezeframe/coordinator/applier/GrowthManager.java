@@ -29,8 +29,8 @@ final class GrowthManager {
     }
     checkAppend(run, plan);
     return appended.hasSources()
-        ? appendWithSources(run, plan, appended.getSources())
-        : run.appendTask(plan);
+        ? appendWithSources(run, plan, appended)
+        : run.appendTask(plan, appended.getCreatedAtRunningTimeMs());
   }
 
   private static int getRepeatedTask(Run run, TaskPlan plan) {
@@ -65,11 +65,12 @@ final class GrowthManager {
     }
   }
 
-  private int appendWithSources(Run run, TaskPlan plan, SavedBundle sources) {
+  private int appendWithSources(Run run, TaskPlan plan, TaskAppended appended) {
+    SavedBundle sources = appended.getSources();
     String uploadId = sources.getBundle().getId();
     TaskPlan.Builder located = plan.toBuilder().setUploadId(uploadId);
     plan.getSourcesList().forEach(source -> located.putSourceBundleIds(source.getPath(), uploadId));
-    int task = run.appendTask(located.build());
+    int task = run.appendTask(located.build(), appended.getCreatedAtRunningTimeMs());
     if (run.getGraph().findUploadOwner(uploadId).orElseThrow() == task) {
       run.setTask(task, run.getTask(task).toBuilder().setSources(sources));
     } else {
