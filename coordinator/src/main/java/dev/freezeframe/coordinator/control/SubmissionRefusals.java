@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Why some users, or all, may not create runs at present. Immutable.
+ * Why some users, or all, may not create or extend runs at present. Immutable.
  *
  * @param exemptUsers the users to whom {@code reasonForAll} does not apply
  */

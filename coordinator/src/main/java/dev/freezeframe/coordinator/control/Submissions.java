@@ -84,10 +84,7 @@ final class Submissions {
   /** Returns the ID of the run. */
   CompletableFuture<String> submitRun(ChunkedPlan plan, RunCreated created) {
     if (RunManager.findEarlierSubmission(cluster, created).isEmpty()) {
-      Optional<String> reason = refusals.findReason(created.getUser());
-      if (reason.isPresent()) {
-        throw new RefusalException(RefusalException.Code.INVALID_STATE, reason.get());
-      }
+      checkRetentionLimits(created.getUser());
       checkCapacity(plan.sizeBytes());
       RunManager.checkCapacity(cluster, admittedTaskCount + plan.getTaskCount());
       CycleDemand.checkMemory(plan.cycles(), cluster);
@@ -114,6 +111,7 @@ final class Submissions {
     Run run = cluster.getRun(runId);
     long sizeBytes = appended.getTask().getSerializedSize();
     if (!run.getGraph().hasTask(appended.getTask().getName())) {
+      checkRetentionLimits(run.getHeader().getSubmittedBy());
       checkCapacity(sizeBytes);
       RunManager.checkCapacity(cluster, admittedTaskCount + 1);
     }
@@ -122,6 +120,13 @@ final class Submissions {
         1,
         window.commitRecord(
             LogRecord.newBuilder().setRun(runId).setTaskAppended(appended).build()));
+  }
+
+  private void checkRetentionLimits(String user) {
+    Optional<String> reason = refusals.findReason(user);
+    if (reason.isPresent()) {
+      throw new RefusalException(RefusalException.Code.INVALID_STATE, reason.get());
+    }
   }
 
   private CompletableFuture<Long> reserveCapacity(

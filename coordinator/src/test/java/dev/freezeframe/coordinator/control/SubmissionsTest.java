@@ -8,8 +8,13 @@ import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunCancelled;
 import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.TaskAppended;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +74,35 @@ class SubmissionsTest {
     String run = replica.getResult(submitPlan("key"));
 
     assertThat(replica.getResult(submitPlan("key"))).isEqualTo(run);
+  }
+
+  @Test
+  void retentionLimitRefusesAnAppendButNotItsRepetition() {
+    CoordinatorService service = coordinator.getService();
+    String run =
+        replica.getResult(
+            service.submitRun(
+                WorkflowPlan.getDefaultInstance(),
+                RunCreated.newBuilder().setUser("ada").setIdleTimeoutMs(60_000).build()));
+    replica.getResult(appendTask(run, "first"));
+
+    replica.getResult(
+        service.restrictSubmissions(
+            new SubmissionRefusals(Map.of("ada", "over the limit"), Optional.empty(), Set.of())));
+
+    assertThatThrownBy(() -> replica.getResult(appendTask(run, "second")))
+        .rootCause()
+        .hasMessage("over the limit");
+    assertThat(replica.getResult(appendTask(run, "first"))).isZero();
+    replica.getResult(service.restrictSubmissions(SubmissionRefusals.NONE));
+    assertThat(replica.getResult(appendTask(run, "second"))).isOne();
+  }
+
+  private CompletableFuture<Long> appendTask(String run, String name) {
+    return coordinator
+        .getService()
+        .appendTask(
+            run, TaskAppended.newBuilder().setTask(TaskPlan.newBuilder().setName(name)).build());
   }
 
   /** Each task fills a chunk. */
