@@ -605,9 +605,14 @@ final class RunSchedule {
                 queue.isDeadlocked
                     ? SchedulingView.BlockingReason.CYCLE_MEMORY
                     : findBlockingReason(requirements)));
+    Map<Requirements, Integer> startableCounts = new HashMap<>();
+    queues.forEach(
+        (requirements, queue) -> startableCounts.put(requirements, countStartableTasks(queue)));
     return new SchedulingView(
         activities.takeSnapshot(),
         Collections.unmodifiableMap(blockingReasons),
+        Collections.unmodifiableMap(startableCounts),
+        ((BitSet) enqueuedTasks.clone())::get,
         deferral.getDeferredTasks(),
         unreachablePeers,
         workers.listWorkersLowOnDiskSpace());

@@ -13,17 +13,22 @@ import java.util.function.IntPredicate;
  *
  * @param activities by task index; meaningful for assigned tasks
  * @param blockingReasons why ready tasks with those requirements are not being placed
+ * @param startableCounts how many of those tasks would start if workers had the capacity
+ * @param isQueued whether a task is among those ready tasks
  * @param isDeferred whether a task is held back until the tasks that it receives from have started
  * @param unreachablePeers the live workers to which a worker cannot connect
  */
 public record SchedulingView(
     List<ActivityReport.Activity> activities,
     Map<Requirements, BlockingReason> blockingReasons,
+    Map<Requirements, Integer> startableCounts,
+    IntPredicate isQueued,
     IntPredicate isDeferred,
     Map<WorkerId, List<WorkerId>> unreachablePeers,
     Set<WorkerId> workersLowOnDiskSpace) {
   public static final SchedulingView EMPTY =
-      new SchedulingView(List.of(), Map.of(), _ -> false, Map.of(), Set.of());
+      new SchedulingView(
+          List.of(), Map.of(), Map.of(), _ -> false, _ -> false, Map.of(), Set.of());
 
   /** Why a ready task has no worker. */
   public enum BlockingReason {

@@ -239,6 +239,7 @@ class WireFormatTest {
     assertThat(sendRequest(0, "GET", "/metrics", ADMIN_TOKEN, "").body())
         .contains(
             "freezeframe_workers{state=\"ready\"} 1",
+            "freezeframe_queued_slots{labels=\"\",waits_for=\"free_capacity\"}",
             "freezeframe_tasks{state=\"running\"}",
             "route=\"/v1/runs\"",
             "jvm_memory_used_bytes");

@@ -6,6 +6,7 @@ import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.documents.NodeDocuments;
 import dev.freezeframe.coordinator.http.documents.RunDocuments;
 import dev.freezeframe.coordinator.inspection.TaskStatuses;
@@ -19,6 +20,8 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,30 +47,39 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
                         createPoint(
                             Labels.of("version", Release.VERSION), view.isPresent() ? 1 : 0))
                     .build());
-    view.ifPresent(
-        cluster ->
-            metrics
-                .metricSnapshot(
-                    createGauge(
-                        "freezeframe_workers",
-                        "Workers by state.",
-                        NodeInfo.State.values(),
-                        countOccurrences(
-                            cluster.workers().values().stream()
-                                .map(worker -> getMonitoredState(worker, cluster)))))
-                .metricSnapshot(
-                    createGauge(
-                        "freezeframe_runs",
-                        "Runs by state.",
-                        RunState.values(),
-                        countOccurrences(cluster.runs().stream().map(RunDocuments::getState))))
-                .metricSnapshot(
-                    createGauge(
-                        "freezeframe_tasks",
-                        "Tasks of unfinished runs by state.",
-                        TaskStatus.values(),
-                        countTasks(cluster))));
+    view.ifPresent(cluster -> createClusterGauges(cluster).forEach(metrics::metricSnapshot));
     return metrics.build();
+  }
+
+  private List<GaugeSnapshot> createClusterGauges(ClusterView cluster) {
+    List<RunReport> reports =
+        cluster.runs().stream()
+            .filter(header -> !RunStates.isFinished(header))
+            .flatMap(header -> findResult(service.getReport(header.getId())).stream())
+            .toList();
+    List<GaugeSnapshot> gauges =
+        new ArrayList<>(new QueueMetrics(reports, System.currentTimeMillis()).createGauges());
+    gauges.add(
+        createGauge(
+            "freezeframe_workers",
+            "Workers by state.",
+            NodeInfo.State.values(),
+            countOccurrences(
+                cluster.workers().values().stream()
+                    .map(worker -> getMonitoredState(worker, cluster)))));
+    gauges.add(
+        createGauge(
+            "freezeframe_runs",
+            "Runs by state.",
+            RunState.values(),
+            countOccurrences(cluster.runs().stream().map(RunDocuments::getState))));
+    gauges.add(
+        createGauge(
+            "freezeframe_tasks",
+            "Tasks of unfinished runs by state.",
+            TaskStatus.values(),
+            countTasks(reports)));
+    return gauges;
   }
 
   /** A drained machine is expected to go down, perhaps permanently, which must raise no alert. */
@@ -77,10 +89,8 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
         : NodeDocuments.getWorkerState(worker, cluster);
   }
 
-  private Map<TaskStatus, Integer> countTasks(ClusterView cluster) {
-    return cluster.runs().stream()
-        .filter(header -> !RunStates.isFinished(header))
-        .flatMap(header -> findResult(service.getReport(header.getId())).stream())
+  private static Map<TaskStatus, Integer> countTasks(List<RunReport> reports) {
+    return reports.stream()
         .flatMap(report -> new TaskStatuses(report).countTasks().entrySet().stream())
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Integer::sum));
   }
