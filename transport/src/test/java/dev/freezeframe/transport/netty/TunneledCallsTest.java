@@ -3,6 +3,7 @@ package dev.freezeframe.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -57,6 +58,13 @@ class TunneledCallsTest {
   private static final StreamMethod<BytesValue> STREAM =
       new StreamMethod<>("stream", BytesValue.parser(), Set.of(NodeRole.WORKER));
   private static final BytesValue REQUEST = createRequest(1_000);
+
+  // Of /proc/net/tcp, split at spaces and colons.
+  private static final int LOCAL_PORT_COLUMN = 2;
+  private static final int REMOTE_PORT_COLUMN = 4;
+  private static final int STATE_COLUMN = 5;
+  private static final int RECEIVE_QUEUE_COLUMN = 7;
+  private static final int INODE_COLUMN = 13;
 
   private final CertificateAuthority authority = CertificateAuthority.create("test");
   private final RecordingHandler replicaEvents = new RecordingHandler();
@@ -152,14 +160,19 @@ class TunneledCallsTest {
               readGate.acquireUninterruptibly();
             });
     readingStopped.get();
-    replyGate.release();
-    replyWritten.get();
-    session.send(REQUEST);
-    readGate.release();
+    try {
+      replyGate.release();
+      replyWritten.get();
+      await().atMost(TIMEOUT).until(() -> countUnreadBytesOfWorker() > 32 << 10);
+      session.send(REQUEST);
+    } finally {
+      readGate.release();
+    }
     directiveReceived.get();
 
     // The rest of the reply is behind the directive, whose handler is blocked.
-    Future<byte[]> received = callers.submit(() -> stream.getInputStream().readAllBytes());
+    Future<byte[]> received =
+        callers.submit(() -> stream.getInputStream().readNBytes(reply.length));
     try {
       assertThatThrownBy(() -> received.get(200, TimeUnit.MILLISECONDS))
           .isInstanceOf(TimeoutException.class);
@@ -234,21 +247,31 @@ class TunneledCallsTest {
         }
       }
     }
-    List<String> sockets = new ArrayList<>();
-    for (Path table : List.of(Path.of("/proc/self/net/tcp"), Path.of("/proc/self/net/tcp6"))) {
-      if (Files.exists(table)) {
-        sockets.addAll(Files.readAllLines(table));
-      }
-    }
-    // Columns 1, 3 and 9 are the local address, the state and the inode.
-    return sockets.stream()
-        .map(line -> line.trim().split(" +"))
-        .filter(columns -> columns[1].endsWith(":%04X".formatted(address.port())))
-        .filter(columns -> columns[3].equals("01"))
-        .map(columns -> "socket:[" + columns[9] + "]")
+    return listSockets(LOCAL_PORT_COLUMN)
+        .map(columns -> "socket:[" + columns[INODE_COLUMN] + "]")
         .distinct()
         .filter(openFiles::contains)
         .count();
+  }
+
+  private long countUnreadBytesOfWorker() throws IOException {
+    return listSockets(REMOTE_PORT_COLUMN)
+        .mapToLong(columns -> Long.parseLong(columns[RECEIVE_QUEUE_COLUMN], 16))
+        .sum();
+  }
+
+  /** Lists the established sockets that have the replica's port in {@code portColumn}. */
+  private Stream<String[]> listSockets(int portColumn) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path table : List.of(Path.of("/proc/self/net/tcp"), Path.of("/proc/self/net/tcp6"))) {
+      if (Files.exists(table)) {
+        lines.addAll(Files.readAllLines(table));
+      }
+    }
+    return lines.stream()
+        .map(line -> line.trim().split("[ :]+"))
+        .filter(columns -> columns[portColumn].equals("%04X".formatted(address.port())))
+        .filter(columns -> columns[STATE_COLUMN].equals("01"));
   }
 
   private static BytesValue createRequest(int byteCount) {
