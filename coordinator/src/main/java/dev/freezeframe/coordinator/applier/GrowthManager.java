@@ -28,9 +28,14 @@ final class GrowthManager {
       return getRepeatedTask(run, plan);
     }
     checkAppend(run, plan);
-    return appended.hasSources()
-        ? appendWithSources(run, plan, appended)
-        : run.appendTask(plan, appended.getCreatedAtRunningTimeMs());
+    int task =
+        appended.hasSources()
+            ? appendWithSources(run, plan, appended.getSources())
+            : run.appendTask(plan);
+    // Otherwise metrics and profiles would count the time before the append as queueing.
+    run.updateAttempt(
+        task, attempt -> attempt.setCreatedAtRunningTimeMs(cluster.getRunningTimeMs(run)));
+    return task;
   }
 
   private static int getRepeatedTask(Run run, TaskPlan plan) {
@@ -65,12 +70,11 @@ final class GrowthManager {
     }
   }
 
-  private int appendWithSources(Run run, TaskPlan plan, TaskAppended appended) {
-    SavedBundle sources = appended.getSources();
+  private int appendWithSources(Run run, TaskPlan plan, SavedBundle sources) {
     String uploadId = sources.getBundle().getId();
     TaskPlan.Builder located = plan.toBuilder().setUploadId(uploadId);
     plan.getSourcesList().forEach(source -> located.putSourceBundleIds(source.getPath(), uploadId));
-    int task = run.appendTask(located.build(), appended.getCreatedAtRunningTimeMs());
+    int task = run.appendTask(located.build());
     if (run.getGraph().findUploadOwner(uploadId).orElseThrow() == task) {
       run.setTask(task, run.getTask(task).toBuilder().setSources(sources));
     } else {

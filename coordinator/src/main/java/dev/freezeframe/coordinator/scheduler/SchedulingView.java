@@ -27,8 +27,7 @@ public record SchedulingView(
     Map<WorkerId, List<WorkerId>> unreachablePeers,
     Set<WorkerId> workersLowOnDiskSpace) {
   public static final SchedulingView EMPTY =
-      new SchedulingView(
-          List.of(), Map.of(), Map.of(), _ -> false, _ -> false, Map.of(), Set.of());
+      new SchedulingView(List.of(), Map.of(), Map.of(), _ -> false, _ -> false, Map.of(), Set.of());
 
   /** Why a ready task has no worker. */
   public enum BlockingReason {

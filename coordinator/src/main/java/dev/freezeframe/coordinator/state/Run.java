@@ -165,20 +165,9 @@ public final class Run {
    * its index. It must have a new name and no channels, and depend only on existing tasks.
    */
   public int appendTask(TaskPlan plan) {
-    return appendTask(plan, TaskStates.createInitialState(plan));
-  }
-
-  /** Appends a task whose waiting time counts from {@code runningTimeMs}. */
-  public int appendTask(TaskPlan plan, long runningTimeMs) {
-    TaskState.Builder state = TaskStates.createInitialState(plan).toBuilder();
-    state.getCurrentBuilder().setCreatedAtRunningTimeMs(runningTimeMs);
-    return appendTask(plan, state.build());
-  }
-
-  private int appendTask(TaskPlan plan, TaskState state) {
     int task = tasks.size();
     graph = graph.appendTask(plan);
-    tasks.add(state);
+    tasks.add(TaskStates.createInitialState(plan));
     progress.appendTask(graph);
     indexNewTask(task);
     tasksChangedInBatch = true;

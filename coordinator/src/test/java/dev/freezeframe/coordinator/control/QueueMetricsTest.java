@@ -101,7 +101,8 @@ class QueueMetricsTest {
                     List.of(),
                     List.of(),
                     report.scheduling(),
-                    report.freeze())))
+                    report.freeze(),
+                    report.resumeTimeMs())))
         .contains("freezeframe_queue_wait_seconds {} matching_worker 2.0");
   }
 
@@ -112,13 +113,10 @@ class QueueMetricsTest {
             service.submitRun(
                 WorkflowPlan.getDefaultInstance(),
                 RunCreated.newBuilder().setIdleTimeoutMs(3_600_000).build()));
+    replica.advanceTime(Duration.ofSeconds(25));
     replica.getResult(
         service.appendTask(
-            run,
-            TaskAppended.newBuilder()
-                .setTask(createTask("late", Map.of()))
-                .setCreatedAtRunningTimeMs(25_000)
-                .build()));
+            run, TaskAppended.newBuilder().setTask(createTask("late", Map.of())).build()));
 
     assertThat(formatSamples(getReport(run)))
         .contains("freezeframe_queue_wait_seconds {} matching_worker 5.0");

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerId;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -34,6 +35,10 @@ final class SingleReplica implements CoordinatorPorts {
   Queue<Runnable> getBackgroundComputations() {
     thread.runDueActions();
     return backgroundComputations;
+  }
+
+  void advanceTime(Duration duration) {
+    thread.advanceTime(duration);
   }
 
   <T> T getResult(CompletableFuture<T> future) {
@@ -67,6 +72,6 @@ final class SingleReplica implements CoordinatorPorts {
 
   @Override
   public long getWallTimeMs() {
-    return 0;
+    return Duration.ofNanos(thread.getNanoTime()).toMillis();
   }
 }

@@ -10,7 +10,6 @@ import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
 import dev.freezeframe.coordinator.state.RunPlan;
-import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.SourceUploads;
 import dev.freezeframe.protocol.LogRecord;
@@ -61,8 +60,6 @@ record OpenRunRoutes(CoordinatorService service, SourceUploads uploads, PlanRece
     RunPlan plan = run.graph().getPlan();
     TaskAppended.Builder appended =
         TaskAppended.newBuilder()
-            .setCreatedAtRunningTimeMs(
-                RunStates.getRunningTimeMs(run.header(), System.currentTimeMillis()))
             .setTask(
                 AppendPlanner.planTask(plan.getSettings(), plan.getTasksList(), task).toBuilder()
                     .setAppendFingerprint(RequestFingerprints.computeCommandFingerprint(task)));
