@@ -1,0 +1,131 @@
+package dev.freezeframe.coordinator.scheduler;
+
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.protocol.RunHeader;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * Offers the free slots to the runs, first to the one that uses the fewest CPUs. {@link
+ * WorkerClaims} prevents starvation.
+ */
+final class PlacementPass {
+  /** A run's queues that may still yield a placement in this pass. */
+  private final class Candidate {
+    final RunSchedule schedule;
+    final Deque<ReadyQueue> queues;
+
+    /** Where the first queue's search has failed. For the rest of its turns it claims workers. */
+    private Optional<WorkerPool.Scope> exhaustedScope = Optional.empty();
+
+    Candidate(RunSchedule schedule) {
+      this.schedule = schedule;
+      this.queues = new ArrayDeque<>(schedule.getQueues());
+    }
+
+    /** Places a task of the first queue, or claims a worker for one, or else removes that queue. */
+    void takeTurn() {
+      ReadyQueue queue = queues.getFirst();
+      if (exhaustedScope.isEmpty()) {
+        WorkerPool.Scope scope =
+            queue.waitingForCapacity
+                ? WorkerPool.Scope.CAPACITY_INCREASED
+                : WorkerPool.Scope.AVAILABLE;
+        if (placer.placeFirstTask(schedule, queue, scope)) {
+          return;
+        }
+        exhaustedScope = Optional.of(scope).filter(_ -> schedule.lacksOnlyCapacity(queue));
+      }
+      if (exhaustedScope.isEmpty() || !claims.claimWorker(schedule, queue, exhaustedScope.get())) {
+        exhaustedScope = Optional.empty();
+        queues.removeFirst();
+      }
+    }
+  }
+
+  private final Collection<RunSchedule> schedules;
+  private final WorkerPool workers;
+  private final TaskPlacer placer;
+  private final AssignmentProposer assignments;
+  private final WorkerClaims claims;
+  private final LateAttempts lateAttempts;
+
+  /** {@code schedules} is a live view. */
+  PlacementPass(
+      Collection<RunSchedule> schedules,
+      WorkerPool workers,
+      TaskPlacer placer,
+      AssignmentProposer assignments,
+      WorkerClaims claims,
+      LateAttempts lateAttempts) {
+    this.schedules = schedules;
+    this.workers = workers;
+    this.placer = placer;
+    this.assignments = assignments;
+    this.claims = claims;
+    this.lateAttempts = lateAttempts;
+  }
+
+  void placeReadyTasks() {
+    claims.releaseObsoleteClaims();
+    claims.placeClaimants(placer::placeChosenTask);
+    Queue<Candidate> candidates =
+        new PriorityQueue<>(
+            Comparator.<Candidate>comparingLong(
+                    candidate -> candidate.schedule.getChargedMilliCpus())
+                .thenComparingLong(
+                    candidate -> candidate.schedule.getRun().getHeader().getNumber()));
+    for (RunSchedule schedule : schedules) {
+      RunHeader header = schedule.getRun().getHeader();
+      if (RunStates.isRunning(header)) {
+        schedule.setHoldsCpus(true);
+        schedule
+            .listAbandonments()
+            .forEach(abandoned -> assignments.proposeAbandonment(schedule, abandoned));
+        placer.placeHighFanInTasks(schedule);
+      }
+      if (header.hasSteppingTask()) {
+        placer.placeSteppingTask(schedule, header.getSteppingTask());
+      } else if (RunStates.isRunning(header)
+          && schedule.hasReadyTasks()
+          && workers.hasFreeCapacity()) {
+        candidates.add(new Candidate(schedule));
+      }
+    }
+    // A late attempt never takes a slot from another run's ready task.
+    if (candidates.size() == 1) {
+      lateAttempts.replaceUrgentAttempts(candidates.element().schedule);
+    }
+    while (!candidates.isEmpty() && workers.hasFreeCapacity()) {
+      if (assignments.isThrottled()) {
+        return;
+      }
+      Candidate candidate = candidates.remove();
+      candidate.takeTurn();
+      if (!candidate.queues.isEmpty()) {
+        candidates.add(candidate);
+      }
+    }
+    lateAttempts.fillIdleSlots();
+    schedules.forEach(placer::placeEarlyConsumers);
+    if (workers.hasSlowMachines()) {
+      schedules.forEach(placer::fillSlowWorkers);
+    }
+    workers.clearCapacityChanges();
+    // Queued attempts would take the slots that another run's fair share needs.
+    List<RunSchedule> running =
+        schedules.stream()
+            .filter(schedule -> RunStates.isRunning(schedule.getRun().getHeader()))
+            .limit(2)
+            .toList();
+    if (running.size() == 1) {
+      placer.fillWorkerQueues(running.getFirst());
+    }
+  }
+}
