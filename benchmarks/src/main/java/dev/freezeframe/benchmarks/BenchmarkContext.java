@@ -48,6 +48,14 @@ final class BenchmarkContext implements AutoCloseable {
     return context;
   }
 
+  FreezeframeClient getClient() {
+    return client;
+  }
+
+  void addViolation(String violation) {
+    violations.add(violation);
+  }
+
   ClusterSize getClusterSize() {
     return ClusterSize.of(client.listNodes().nodes());
   }

@@ -7,6 +7,7 @@ import dev.freezeframe.client.FreezeframeClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The coordinator processes of the cluster that {@code local start} runs in {@code directory}. */
@@ -17,12 +18,22 @@ record LocalReplicas(FreezeframeClient client, Path directory) {
   /** Covers the workers' longest delay before they connect to a restarted replica. */
   private static final Duration RECONNECTION_TIME = Duration.ofSeconds(5);
 
-  /** Refuses a process ID that belongs to another machine or cluster. */
   ProcessHandle findLeaderProcess() {
-    NodeInfo leader =
-        client.listNodes().nodes().stream().filter(NodeInfo::leader).findFirst().orElseThrow();
-    String nodeDirectory = directory.resolve(leader.id()).toString();
-    return ProcessHandle.of(requireNonNull(leader.pid()))
+    return getProcess(
+        client.listNodes().nodes().stream().filter(NodeInfo::leader).findFirst().orElseThrow());
+  }
+
+  List<ProcessHandle> listReplicaProcesses() {
+    return client.listNodes().nodes().stream()
+        .filter(node -> node.role() == NodeInfo.Role.COORDINATOR)
+        .map(this::getProcess)
+        .toList();
+  }
+
+  /** Refuses a process ID that belongs to another machine or cluster. */
+  private ProcessHandle getProcess(NodeInfo replica) {
+    String nodeDirectory = directory.resolve(replica.id()).toString();
+    return ProcessHandle.of(requireNonNull(replica.pid()))
         .filter(
             process ->
                 process.info().arguments().stream()
@@ -30,12 +41,17 @@ record LocalReplicas(FreezeframeClient client, Path directory) {
                     .anyMatch(nodeDirectory::equals))
         .orElseThrow(
             () ->
-                new IllegalStateException("the leader is not a local process in " + nodeDirectory));
+                new IllegalStateException(
+                    replica.id() + " is not a local process in " + nodeDirectory));
   }
 
   void restartReplica(ProcessHandle killed) throws IOException, InterruptedException {
+    restartReplicas(List.of(killed));
+  }
+
+  void restartReplicas(List<ProcessHandle> killed) throws IOException, InterruptedException {
     // A zombie counts as alive, but has no arguments.
-    while (killed.info().arguments().isPresent()) {
+    while (killed.stream().anyMatch(process -> process.info().arguments().isPresent())) {
       Thread.sleep(POLL_INTERVAL);
     }
     int exitCode =

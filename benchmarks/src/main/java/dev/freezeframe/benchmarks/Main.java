@@ -17,7 +17,8 @@ import picocli.CommandLine.Command;
       RestartBenchmark.class,
       FanOutBenchmark.class,
       SubmitBenchmark.class,
-      CoordinatorBenchmark.class
+      CoordinatorBenchmark.class,
+      FarmBenchmark.class
     })
 public final class Main {
   private Main() {}

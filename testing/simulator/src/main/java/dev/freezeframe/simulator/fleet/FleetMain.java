@@ -74,10 +74,7 @@ public final class FleetMain implements Callable<Integer> {
           "A task whose command contains this pattern never ends. Any other succeeds at once.")
   private Pattern endlessCommand = Pattern.compile("runs_until_stop");
 
-  @Option(
-      names = "--control-only",
-      description =
-          "Tasks fetch no specification and never end, which saves the leader one file descriptor per worker.")
+  @Option(names = "--control-only", description = "Tasks fetch no specification and never end.")
   private boolean controlOnly;
 
   @Override
