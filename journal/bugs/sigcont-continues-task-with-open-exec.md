@@ -25,3 +25,6 @@
   Starting the gdb of `backtrace` behind `DebuggerGate` would only shorten the window, and was not built either. Neither helps a user's own debugger, for which no fix exists.
 - **Rejected:** Choosing the cgroup freezer wherever it is available. A worker that is given a cgroup uses it already, an ordinary user
   rarely has another, and gdb cannot attach to a frozen cgroup, so `backtrace` needs the same signal stop there.
+- **A backtrace that failed:** The report of such a continuation voids the stop's confirmation for a few milliseconds. The backtrace's next tool (`py-spy`, or gdb for the next process) was
+  refused then, and the whole command failed with "the task is not frozen in mid-execution". `ContinuedInBacktraceIT` saw that in two full test runs. `TracingHold` now waits for the new
+  confirmation. `DebugTest#debuggerMayAttachWhileAContinuedTaskIsBeingStoppedAgain` failed in all four kinds of sandbox without that.

@@ -532,6 +532,10 @@ final class LinuxSandbox implements Sandbox {
     return freezer;
   }
 
+  boolean isBeingStoppedAgain() {
+    return stopRequest.filter(StopRequest::awaitsNewConfirmation).isPresent();
+  }
+
   boolean hasHeldCall() {
     return heldCallStop.isCallHeld();
   }

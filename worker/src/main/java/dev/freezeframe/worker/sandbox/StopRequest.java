@@ -60,6 +60,7 @@ final class StopRequest implements TaskFreezer.Listener {
   private StopListener.@Nullable DelayReason reportedReason;
   private volatile List<BlockedCall> blockedCalls = List.of();
   private boolean confirmed;
+  private boolean wasContinued;
   private boolean cancelled;
   private boolean checkScheduled;
   private boolean exemptionPending;
@@ -91,6 +92,11 @@ final class StopRequest implements TaskFreezer.Listener {
 
   boolean isConfirmed() {
     return confirmed;
+  }
+
+  /** Returns whether a continued thread has voided a confirmation, and the next one is pending. */
+  boolean awaitsNewConfirmation() {
+    return wasContinued && !confirmed;
   }
 
   /** Thread-safe. */
@@ -158,6 +164,7 @@ final class StopRequest implements TaskFreezer.Listener {
           answerCount++;
           if (confirmed) {
             confirmed = false;
+            wasContinued = true;
             reportedReason = null;
             nextDiagnosisNanos = System.nanoTime() + DIAGNOSIS_INTERVAL.toNanos();
             listener.onContinued();

@@ -4,10 +4,14 @@ import dev.freezeframe.worker.freezer.TaskFreezer;
 import dev.freezeframe.worker.linux.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Suspends the thaw of a stopped sandbox while the worker's own debugger is attached. */
 final class TracingHold {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
   private final LinuxSandbox sandbox;
   private final TaskFreezer freezer;
   private final EventLoop loop;
@@ -27,12 +31,8 @@ final class TracingHold {
   /** Implements {@link Sandbox#permitTracing}. Must not be called on the event loop. */
   Closeable acquireHold(int pid) throws IOException {
     var granted = new CompletableFuture<Boolean>();
-    loop.submitAction(
-        () -> {
-          boolean available = !held && sandbox.isStartedAndStopped();
-          held |= available;
-          granted.complete(available);
-        });
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    loop.submitAction(() -> decideHold(granted, deadlineNanos));
     if (!granted.join()) {
       throw new IOException("the task is not frozen in mid-execution");
     }
@@ -48,6 +48,17 @@ final class TracingHold {
       hold.close();
       throw e;
     }
+  }
+
+  /** A foreign SIGCONT voids the confirmation of a stop until the process is stopped again. */
+  private void decideHold(CompletableFuture<Boolean> granted, long deadlineNanos) {
+    if (sandbox.isBeingStoppedAgain() && System.nanoTime() - deadlineNanos < 0) {
+      loop.scheduleAction(POLL_INTERVAL.toNanos(), () -> decideHold(granted, deadlineNanos));
+      return;
+    }
+    boolean available = !held && sandbox.isStartedAndStopped();
+    held |= available;
+    granted.complete(available);
   }
 
   private void releaseHold() {

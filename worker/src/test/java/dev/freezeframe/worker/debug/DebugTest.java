@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.ProcessStacks;
 import dev.freezeframe.protocol.TerminalSettings;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.ThreadStatus;
 import dev.freezeframe.worker.sandbox.LauncherFixture;
 import dev.freezeframe.worker.sandbox.LauncherKind;
@@ -174,6 +175,25 @@ class DebugTest {
     for (int cycle = 0; cycle < 50; cycle++) {
       try (var _ = task.sandbox().permitTracing(pid)) {
         assertThat(table.readStatus(pid).orElseThrow().state()).isEqualTo('T');
+      }
+    }
+  }
+
+  @Test
+  void debuggerMayAttachWhileAContinuedTaskIsBeingStoppedAgain() throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            "python3 -c 'import signal; open(\"started\", \"w\"); signal.pause()'; true");
+    task.waitUntilFileExists("started");
+    var table = new ProcessTable();
+    int pid = task.sandbox().listProcesses().getLast().pid();
+    waitUntil(() -> countProcessesInState(task, 'S') == 2);
+    task.stopSandbox();
+
+    for (int cycle = 0; cycle < 50; cycle++) {
+      try (var _ = task.sandbox().permitTracing(pid)) {
+        assertThat(table.readStatus(pid).orElseThrow().state()).isEqualTo('T');
+        Signal.CONTINUE.sendToThread(pid, pid);
       }
     }
   }
