@@ -4,6 +4,7 @@ import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.run.AppendedTask;
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
@@ -23,12 +24,19 @@ public final class OpenRunClient {
    * Creates a run without tasks, which is cancelled once it has been idle for {@code idleTimeout}.
    */
   public RunStatus openRun(WorkflowSettings settings, OnFailure onFailure, Duration idleTimeout) {
+    return openRun(settings, new SubmitOptions(false, onFailure, null), idleTimeout);
+  }
+
+  /** Like the other overload, with the pause, failure policy and co-owners of {@code options}. */
+  public RunStatus openRun(WorkflowSettings settings, SubmitOptions options, Duration idleTimeout) {
     WorkflowPlan plan = WorkflowPlan.newBuilder().setSettings(settings).build();
+    ApiCall call = ApiCall.post("/v1/runs");
+    options.coOwners().forEach(name -> call.withQuery("co_owner", name));
     return connection.send(
-        ApiCall.post("/v1/runs")
-            .withQuery("open", true)
+        call.withQuery("open", true)
+            .withQuery("paused", options.paused())
             .withQuery("idle_timeout_ms", idleTimeout.toMillis())
-            .withQuery("on_failure", onFailure)
+            .withQuery("on_failure", options.onFailure())
             .withQuery("idempotency_key", UUID.randomUUID())
             .withBody(MediaTypes.PROTOBUF, plan.toByteArray()),
         RunStatus.class);

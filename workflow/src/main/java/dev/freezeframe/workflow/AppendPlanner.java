@@ -2,6 +2,7 @@ package dev.freezeframe.workflow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.protocol.RemoteAction;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
@@ -21,7 +22,8 @@ public final class AppendPlanner {
     if (submitted.getTasksCount() > 0) {
       return WorkflowPlanner.planWorkflow(submitted);
     }
-    WorkflowPlanner.planWorkflow(submitted.toBuilder().addTasks(createStandIn("task")).build());
+    WorkflowPlanner.planWorkflow(
+        submitted.toBuilder().addTasks(createStandIn(submitted.getSettings(), "task")).build());
     return submitted;
   }
 
@@ -40,7 +42,8 @@ public final class AppendPlanner {
     for (int dependency : task.getDependenciesList()) {
       if (localIndexes.putIfAbsent(dependency, plan.getTasksCount()) == null) {
         TaskPlan producer = existing.get(dependency);
-        plan.addTasks(createStandIn(producer.getName()).addAllOutputs(producer.getOutputsList()));
+        plan.addTasks(
+            createStandIn(settings, producer.getName()).addAllOutputs(producer.getOutputsList()));
       }
     }
     TaskPlan.Builder local = task.toBuilder().clearDependencies().clearNeeds();
@@ -88,8 +91,11 @@ public final class AppendPlanner {
     return localIndex;
   }
 
-  private static TaskPlan.Builder createStandIn(String name) {
-    return TaskPlan.newBuilder().setName(name).setCommand("true");
+  private static TaskPlan.Builder createStandIn(WorkflowSettings settings, String name) {
+    TaskPlan.Builder task = TaskPlan.newBuilder().setName(name).setCommand("true");
+    return settings.getIsRemoteBuild()
+        ? task.setRemoteAction(RemoteAction.getDefaultInstance())
+        : task;
   }
 
   private static InvalidWorkflowException createRefusal(TaskPlan task, String cause) {

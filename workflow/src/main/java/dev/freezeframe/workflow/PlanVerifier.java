@@ -110,6 +110,7 @@ public final class PlanVerifier {
             checkCondition(
                 task.getUploadId().isEmpty() && task.getSourceBundleIdsCount() == 0,
                 "upload_id and source_bundle_ids are set only by the coordinator"));
+    checkKey(index, "name", this::checkRemoteAction);
     checkKey(index, "timeout", PlanVerifier::checkDurations);
     checkKey(
         index,
@@ -131,6 +132,20 @@ public final class PlanVerifier {
       checkKey(
           index, "outputs", task -> task.getNestedOutputsList().forEach(PlanVerifier::checkPath));
     }
+  }
+
+  private void checkRemoteAction(TaskPlan task) {
+    checkCondition(
+        task.hasRemoteAction() == plan.getSettings().getIsRemoteBuild(),
+        "remote_action must be set exactly in a remote build");
+    checkCondition(
+        !task.hasRemoteAction()
+            || !(task.getCacheable()
+                || task.hasPreviousResult()
+                || task.hasEdge()
+                || plan.getSettings().hasWorkspace()
+                || task.getArtifactInputsCount() + task.getReceiversCount() > 0),
+        "a remote action has only sources as inputs, and only cache_keys for its reuse");
   }
 
   private void checkFileFlow() {

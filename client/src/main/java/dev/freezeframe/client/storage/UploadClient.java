@@ -103,6 +103,22 @@ public final class UploadClient {
                     .withQuery("key", placementKey)
                     .withBody(MediaTypes.PROTOBUF, digests.toByteArray())
                     .withServerWait(SERVER_WAIT)));
+    return sendPlannedBundle(sources, plan, edgeCount);
+  }
+
+  /**
+   * Uploads {@code entries} to the workers of {@code plan} without a retry, and returns the upload
+   * ID.
+   */
+  public String uploadToWorkers(List<FileEntry> entries, BlobSource blobs, UploadPlan plan)
+      throws InterruptedException {
+    SourceBundle sources = SourceBundle.create(entries, blobs);
+    return sendPlannedBundle(
+        sources, plan.toBuilder().addMissing(sources.manifestDigest()).build(), /* edgeCount= */ 0);
+  }
+
+  private String sendPlannedBundle(SourceBundle sources, UploadPlan plan, int edgeCount)
+      throws InterruptedException {
     boolean isBulk =
         plan.getMissingList().stream().mapToLong(Digest::getSizeBytes).sum() >= MIN_BULK_BYTES;
     if (isBulk || plan.getMissingCount() >= MIN_PARALLEL_BLOB_COUNT) {

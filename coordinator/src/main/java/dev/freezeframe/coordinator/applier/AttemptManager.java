@@ -130,7 +130,8 @@ public final class AttemptManager {
           RefusalException.Code.CONFLICT, "a producer of task " + task + " has not succeeded yet");
     }
     AttemptResult result =
-        WriteConflicts.keepRepeatedFailure(run.getTask(task), finished.getResult());
+        RemoteActionRules.discardChangedSuccess(
+            run, task, WriteConflicts.keepRepeatedFailure(run.getTask(task), finished.getResult()));
     if (isDuplicate) {
       if (!isSavedSuccess(result, run.getTask(task).getDuplicate())) {
         SpeculationManager.discardDuplicate(run, task);

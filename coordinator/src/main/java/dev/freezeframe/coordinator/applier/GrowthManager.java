@@ -15,19 +15,33 @@ import dev.freezeframe.protocol.TaskPlan;
 final class GrowthManager {
   private final ClusterState cluster;
   private final RunManager runs;
+  private final AttemptManager attempts;
 
-  GrowthManager(ClusterState cluster, RunManager runs) {
+  GrowthManager(ClusterState cluster, RunManager runs, AttemptManager attempts) {
     this.cluster = cluster;
     this.runs = runs;
+    this.attempts = attempts;
   }
 
   /** Returns the index of the task. A paused run accepts it, and starts it after the resume. */
   long applyAppended(Run run, TaskAppended appended) {
     TaskPlan plan = appended.getTask();
     if (run.getGraph().hasTask(plan.getName())) {
-      return getRepeatedTask(run, plan);
+      int task = getRepeatedTask(run, plan);
+      if (appended.hasSources()
+          && appended
+              .getSources()
+              .getBundle()
+              .getId()
+              .equals(run.getGraph().getTask(task).getUploadId())) {
+        addHolders(run, appended.getSources());
+      }
+      return task;
     }
     checkAppend(run, plan);
+    if (appended.hasCachedResult()) {
+      checkCachedResult(run, appended);
+    }
     int task =
         appended.hasSources()
             ? appendWithSources(run, plan, appended.getSources())
@@ -35,6 +49,10 @@ final class GrowthManager {
     // Otherwise metrics and profiles would count the time before the append as queueing.
     run.updateAttempt(
         task, attempt -> attempt.setCreatedAtRunningTimeMs(cluster.getRunningTimeMs(run)));
+    if (appended.hasCachedResult()) {
+      run.updateAttempt(task, attempt -> attempt.setExplanation(appended.getExplanation()));
+      attempts.storeSuccess(run, task, appended.getCachedResult());
+    }
     return task;
   }
 
@@ -70,6 +88,17 @@ final class GrowthManager {
     }
   }
 
+  private void checkCachedResult(Run run, TaskAppended appended) {
+    TaskPlan plan = appended.getTask();
+    if (!attempts.isDurable(appended.getCachedResult().getSaved())
+        || !RunStates.isRunning(run.getHeader())
+        || RunStates.hasBreakpoint(run.getHeader(), plan.getName())) {
+      throw new RefusalException(
+          RefusalException.Code.CONFLICT,
+          "a copy of the cached result was lost, the run is paused, or the task has a breakpoint");
+    }
+  }
+
   private int appendWithSources(Run run, TaskPlan plan, SavedBundle sources) {
     String uploadId = sources.getBundle().getId();
     TaskPlan.Builder located = plan.toBuilder().setUploadId(uploadId);
@@ -78,16 +107,20 @@ final class GrowthManager {
     if (run.getGraph().findUploadOwner(uploadId).orElseThrow() == task) {
       run.setTask(task, run.getTask(task).toBuilder().setSources(sources));
     } else {
-      // The recorded copies may have been lost, and uploaded again for this task.
-      RunManager.changeSourceHolders(
-          run,
-          HoldersChanged.newBuilder()
-              .setSourceBundleId(uploadId)
-              .addAllAdded(sources.getHoldersList().stream().filter(cluster::isLive).toList())
-              .build());
+      addHolders(run, sources);
     }
     Supersession.countGraphChange(run, cluster);
     return task;
+  }
+
+  /** The recorded copies may have been lost, and uploaded again. */
+  private void addHolders(Run run, SavedBundle sources) {
+    RunManager.changeSourceHolders(
+        run,
+        HoldersChanged.newBuilder()
+            .setSourceBundleId(sources.getBundle().getId())
+            .addAllAdded(sources.getHoldersList().stream().filter(cluster::isLive).toList())
+            .build());
   }
 
   void applyClosed(Run run, RunClosed closed, long timeMs) {

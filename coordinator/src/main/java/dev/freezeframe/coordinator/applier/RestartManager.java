@@ -56,6 +56,7 @@ public final class RestartManager {
                   restart.getSelection().getLostOnly() ? "lost " : "",
                   restart.getSelection().getGlob()));
     }
+    RemoteActionRules.checkRestart(run, restart);
     if (restart.hasExpectedLiveAttempt()) {
       run.checkCurrent(
           Identifiers.createAttemptId(
@@ -214,6 +215,7 @@ public final class RestartManager {
     if (!RunStates.isRunning(run.getHeader())) {
       throw run.createStateRefusal("rerun the producer of lost artifacts");
     }
+    RemoteActionRules.checkRerun(run, attempt.getTask());
     Supersession.supersedeWithConsumers(
         run, List.of(attempt.getTask()), AttemptState.SupersessionCause.ARTIFACTS_LOST, cluster);
   }

@@ -146,7 +146,8 @@ public final class RunManager {
             .setOrdersConflictingWrites(
                 created.getOrdersConflictingWrites() && created.getSettings().hasWorkspace())
             .setHasReusableResults(!cluster.isRecordBefore(3))
-            .setConfirmsOutputs(created.getConfirmsOutputs())
+            .setConfirmsOutputs(
+                created.getConfirmsOutputs() && !created.getSettings().getIsRemoteBuild())
             .setIsOpen(created.getIdleTimeoutMs() > 0)
             .setIdleTimeoutMs(created.getIdleTimeoutMs())
             .setSubmitTimeMs(timeMs)
@@ -228,7 +229,8 @@ public final class RunManager {
   }
 
   private boolean maySucceed(Run run) {
-    return !hasLostFinalOutput(run) && (cluster.isRecordBefore(3) || !run.awaitsManifest());
+    return (run.getGraph().isRemoteBuild() || !hasLostFinalOutput(run))
+        && (cluster.isRecordBefore(3) || !run.awaitsManifest());
   }
 
   /** Such a run goes on until a holder returns or repair reruns the producer. */

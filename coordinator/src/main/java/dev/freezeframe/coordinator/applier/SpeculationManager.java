@@ -57,7 +57,11 @@ public final class SpeculationManager {
   /** Returns whether two attempts of the task may execute at once. */
   public static boolean allowsDuplicates(TaskGraph graph, int task) {
     TaskPlan plan = graph.getTask(task);
-    return (plan.getCacheable() || plan.getSpeculate() || graph.hasSharedWorkspace())
+    return (plan.getCacheable()
+            || plan.getSpeculate()
+            || graph.hasSharedWorkspace()
+            // An action that its client does not cache may have side effects.
+            || plan.getRemoteAction().getCacheKeysCount() > 0)
         && !graph.hasChannels(task)
         // A pool may exist for mutual exclusion.
         && !plan.getRequirements().hasPool();

@@ -25,8 +25,8 @@ public final class StateMachine {
     this.breakpoints = new BreakpointManager(cluster);
     this.membership = new MembershipManager(cluster);
     this.runs = new RunManager(cluster);
-    this.growth = new GrowthManager(cluster, runs);
     this.attempts = new AttemptManager(cluster, runs);
+    this.growth = new GrowthManager(cluster, runs, attempts);
     this.verdicts = new VerdictManager(cluster, attempts, runs);
     this.restarts = new RestartManager(cluster);
     this.epochs = new EpochManager(cluster, restarts, runs);

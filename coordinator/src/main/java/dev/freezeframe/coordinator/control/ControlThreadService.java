@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunFork;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ControlThread;
@@ -210,6 +211,26 @@ final class ControlThreadService implements CoordinatorService {
                 .waitUntil(
                     run, _ -> leader.directives.getUnconfirmedWorkers(run).isEmpty(), timeout)
                 .thenApply(leader::createReport));
+  }
+
+  @Override
+  public CompletableFuture<RunView> awaitResults(
+      String runId, int finishedCount, long epoch, Duration timeout) {
+    return awaitRunState(
+        runId,
+        (leader, run) -> {
+          leader.idleRuns.recordActivity(run);
+          return leader
+              .waiters
+              .waitUntil(
+                  run,
+                  _ ->
+                      RunStates.isFinished(run.getHeader())
+                          || run.getHeader().getEpoch() != epoch
+                          || run.getFinishedTaskCount() > finishedCount,
+                  timeout)
+              .thenApply(Run::createView);
+        });
   }
 
   @Override

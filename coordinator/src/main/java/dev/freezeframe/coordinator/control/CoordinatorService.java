@@ -87,6 +87,14 @@ public interface CoordinatorService {
    */
   CompletableFuture<RunReport> awaitInstallation(String run, Duration timeout);
 
+  /**
+   * Returns an open run once more than {@code finishedCount} of its tasks have succeeded or failed,
+   * it has left {@code epoch}, it has ended or {@code timeout} has passed. The call restarts the
+   * run's idle timeout.
+   */
+  CompletableFuture<RunView> awaitResults(
+      String run, int finishedCount, long epoch, Duration timeout);
+
   CompletableFuture<RunReport> getReport(String run);
 
   /** Returns the replicated state alone, which is cheaper than a report. */

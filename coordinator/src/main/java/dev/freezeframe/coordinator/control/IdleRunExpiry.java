@@ -18,6 +18,8 @@ import java.util.Map;
 /**
  * Cancels an open run that has been running with nothing to execute for its idle timeout. It does
  * not succeed, since its client may have crashed halfway. Each leader counts that time afresh.
+ *
+ * <p>The client of a remote build polls for as long as it lives, so that run need not be idle.
  */
 final class IdleRunExpiry implements StateListener {
   /** The author of the cancellation in the run's history. No token can have this name. */
@@ -57,7 +59,7 @@ final class IdleRunExpiry implements StateListener {
     recordActivity(run);
   }
 
-  private void recordActivity(Run run) {
+  void recordActivity(Run run) {
     if (run.getHeader().getIsOpen()
         && lastActivityNanosByRun.put(run, thread.getNanoTime()) == null) {
       thread.schedule(getTimeout(run), () -> checkRun(run));
@@ -75,7 +77,9 @@ final class IdleRunExpiry implements StateListener {
     // A run that is not idle becomes so only through an activity, which starts another timer.
     lastActivityNanosByRun.remove(run);
     RunHeader header = run.getHeader();
-    if (header.getIsOpen() && RunStates.isRunning(header) && !run.hasUnblockedTasks()) {
+    if (header.getIsOpen()
+        && RunStates.isRunning(header)
+        && (run.getGraph().isRemoteBuild() || !run.hasUnblockedTasks())) {
       proposals.propose(
           LogRecord.newBuilder()
               .setRun(run.getId())

@@ -38,6 +38,7 @@ final class Leader {
   final FreezeTracker freezes;
   final RunWaiters waiters;
   final UnconfirmedRuns unconfirmedRuns;
+  final IdleRunExpiry idleRuns;
   final Submissions submissions;
   final Scheduler scheduler;
 
@@ -67,6 +68,7 @@ final class Leader {
     pauseExpiry = new PauseExpiry(proposals, thread, ports::getWallTimeMs);
     waiters = new RunWaiters(cluster, thread);
     unconfirmedRuns = new UnconfirmedRuns(thread);
+    idleRuns = new IdleRunExpiry(proposals, thread);
     submissions = new Submissions(cluster, proposals, settings.maxUnfinishedPlanBytes());
     scheduler =
         new Scheduler(
@@ -125,7 +127,7 @@ final class Leader {
             clocks,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
             new SuspensionExpiry(cluster, proposals, thread),
-            new IdleRunExpiry(proposals, thread),
+            idleRuns,
             new ManifestWaitExpiry(proposals, thread),
             pauseExpiry)
         .forEach(cluster::addListener);

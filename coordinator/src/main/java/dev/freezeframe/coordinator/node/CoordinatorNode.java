@@ -15,6 +15,7 @@ import dev.freezeframe.coordinator.http.routes.DebugRoutes;
 import dev.freezeframe.coordinator.http.routes.HostFileRoute;
 import dev.freezeframe.coordinator.http.routes.MachineProfileRoute;
 import dev.freezeframe.coordinator.http.routes.PauseWarmUp;
+import dev.freezeframe.coordinator.http.routes.RemoteBuildRoutes;
 import dev.freezeframe.coordinator.http.routes.ToolchainRoute;
 import dev.freezeframe.coordinator.inspection.BackupRetention;
 import dev.freezeframe.coordinator.inspection.InspectionRoutes;
@@ -122,6 +123,9 @@ public final class CoordinatorNode implements AutoCloseable {
     List<RouteGroup> routes = new ArrayList<>();
     routes.add(storage.getRoutes());
     routes.add(new CoreRoutes(api, storage.getSourceUploads(), inspector));
+    routes.add(
+        new RemoteBuildRoutes(
+            service, storage.getSourceUploads(), storage.getRemoteBuildStorage()));
     routes.add(new DebugRoutes(service, transport.getRpcClient()));
     routes.add(new DiffRoutes(service, storage.getSourceUploads()));
     routes.add(new ReproductionRoutes(service, new StorageClient(transport.getRpcClient())));

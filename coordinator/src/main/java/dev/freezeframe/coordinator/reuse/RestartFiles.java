@@ -35,6 +35,11 @@ public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartF
     if (replacements.isEmpty() && inputPaths.isEmpty() && !restart.getOverride().hasCommand()) {
       return;
     }
+    if (run.graph().isRemoteBuild()) {
+      RemoteRestartFiles.resolveFiles(
+          run, bundles, replacements, inputPaths, uploadedInputs, restart);
+      return;
+    }
     RestartFiles files =
         run.graph().hasSharedWorkspace()
             ? new BuildRestartFiles(run, bundles)

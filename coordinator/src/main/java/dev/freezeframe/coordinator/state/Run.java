@@ -143,7 +143,8 @@ public final class Run {
     } else if (state.hasRevalidation()) {
       revalidatingTasks.set(task);
     }
-    if (header.getIsOpen()) {
+    // Bazel executes an action again with the same outputs, such as a flaky test.
+    if (header.getIsOpen() && !graph.isRemoteBuild()) {
       declaredOutputs.addTask(task, graph.getTask(task));
     }
   }
@@ -456,6 +457,12 @@ public final class Run {
         .sorted()
         .distinct()
         .toList();
+  }
+
+  public int getFinishedTaskCount() {
+    Map<TaskState.Phase, Integer> counts = progress.getCounts();
+    return counts.getOrDefault(TaskState.Phase.SUCCEEDED, 0)
+        + counts.getOrDefault(TaskState.Phase.FAILED, 0);
   }
 
   public Map<TaskState.Phase, Integer> getTaskCounts() {

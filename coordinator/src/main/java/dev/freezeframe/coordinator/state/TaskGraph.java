@@ -156,6 +156,11 @@ public final class TaskGraph {
     return plan.getSettings().hasWorkspace();
   }
 
+  /** Returns whether the tasks are remote actions, whose committed results are final. */
+  public boolean isRemoteBuild() {
+    return plan.getSettings().getIsRemoteBuild();
+  }
+
   /**
    * Returns a plan with the sources and artifacts that are copied to the task's private directory.
    */

@@ -56,6 +56,7 @@ final class SpecificationBuilder {
         .putAllEnvironment(override.getEnvironmentMap())
         .addAllHostPaths(plan.getHostPathsList())
         .setOnPause(plan.getOnPause())
+        .setIsRemoteAction(plan.hasRemoteAction())
         .addAllOutputs(plan.getOutputsList())
         .addAllNestedOutputs(plan.getNestedOutputsList());
     for (int sender : graph.getSenders(task)) {

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 public final class StorageService implements AutoCloseable {
   private final UploadService uploads;
   private final StorageRoutes routes;
+  private final RemoteBuildStorage remoteBuilds;
 
   /** A platform thread, because scanning large runs would occupy a carrier of virtual threads. */
   private final ScheduledExecutorService maintenanceExecutor =
@@ -44,6 +45,7 @@ public final class StorageService implements AutoCloseable {
     LayerPrefetcher layerPrefetcher = new LayerPrefetcher(client);
     this.uploads = new UploadService(coordinator, client, layerPrefetcher);
     this.routes = new StorageRoutes(coordinator, client, uploads, bulkLookup);
+    this.remoteBuilds = new RemoteBuildStorage(coordinator, client, uploads, bulkLookup);
     RecentRunViews recentViews = new RecentRunViews(coordinator);
     this.prefetcher = new InputPrefetcher(coordinator, client, recentViews);
     this.specifications =
@@ -100,6 +102,10 @@ public final class StorageService implements AutoCloseable {
 
   public SourceUploads getSourceUploads() {
     return uploads;
+  }
+
+  public RemoteBuildStorage getRemoteBuildStorage() {
+    return remoteBuilds;
   }
 
   public StorageRoutes getRoutes() {

@@ -11,9 +11,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.cluster.UserRole;
+import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.run.OnFailure;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
+import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
@@ -23,6 +25,7 @@ import dev.freezeframe.client.TokenClient;
 import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
+import dev.freezeframe.protocol.RemoteAction;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkflowSettings;
 import java.time.Duration;
@@ -111,6 +114,26 @@ class OpenRunRoutesTest {
 
     await().atMost(TIMEOUT).until(() -> client.getStatus(idleRun).state() == RunState.CANCELLED);
     assertThat(client.getStatus(idleRun).lastEvent().user()).isEqualTo("(idle timeout)");
+  }
+
+  @Test
+  void remoteBuildWithoutAClientIsCancelledWhileItsActionExecutes() {
+    WorkflowSettings settings =
+        WorkflowSettings.newBuilder().setName("remote").setIsRemoteBuild(true).build();
+    String build =
+        openRuns
+            .openRun(
+                settings,
+                new SubmitOptions(/* paused= */ true, OnFailure.CONTINUE, null),
+                Duration.ofMillis(1))
+            .run();
+    openRuns.appendTask(
+        build,
+        createTask("endless").setRemoteAction(RemoteAction.getDefaultInstance()).build(),
+        null);
+    client.resumeRun(build, CommandRequest.newBuilder().build());
+
+    await().atMost(TIMEOUT).until(() -> client.getStatus(build).state() == RunState.CANCELLED);
   }
 
   private String openRun(Duration idleTimeout) {

@@ -2,6 +2,7 @@ package dev.freezeframe.ninja.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.freezeframe.client.CallerLocale;
 import dev.freezeframe.client.text.TaskOutputText;
 import dev.freezeframe.ninja.BuildOptions;
 import dev.freezeframe.ninja.manifest.BuildEdge;
@@ -32,14 +33,7 @@ public final class LocalNinja {
       throws IOException, InterruptedException {
     ProcessBuilder builder =
         new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
-    // The launcher has replaced the variable for the JVM.
-    String callerLocale = System.getProperty("freezeframe.callerLocale");
-    if (callerLocale != null) {
-      builder
-          .environment()
-          .compute("LC_ALL", (_, _) -> callerLocale.isEmpty() ? null : callerLocale);
-    }
-    builder.environment().putAll(addedVariables);
+    CallerLocale.restoreLocale(builder).environment().putAll(addedVariables);
     Process process = builder.start();
     process.getOutputStream().close();
     TaskOutputText.printLines(process.getInputStream(), printLine);

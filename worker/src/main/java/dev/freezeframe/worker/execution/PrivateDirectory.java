@@ -14,6 +14,7 @@ import dev.freezeframe.worker.observation.WorkflowObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class PrivateDirectory {
   private final InputCopies inputs;
 
   private List<String> nestedOutputs = List.of();
+  private boolean hasOptionalOutputs;
 
   /** Whether {@link #checkOutputs} has found no symbolic link above any output. */
   private boolean hasRealOutputParents;
@@ -60,6 +62,7 @@ final class PrivateDirectory {
     TreeWriter writer = new TreeWriter(directory, aliases);
     inputs.writeInputs(specification, writer);
     nestedOutputs = specification.getNestedOutputsList();
+    hasOptionalOutputs = specification.getIsRemoteAction();
     for (String output : listRequiredPaths(outputs)) {
       writer.createParents(output);
     }
@@ -116,7 +119,7 @@ final class PrivateDirectory {
   }
 
   void checkOutputs(List<String> outermostOutputs) throws IOException {
-    List<String> outputs = listRequiredPaths(outermostOutputs);
+    List<String> outputs = omitAbsentOutputs(listRequiredPaths(outermostOutputs));
 
     Map<Path, Boolean> isRealByParent = new HashMap<>();
     for (String output : outputs) {
@@ -140,6 +143,18 @@ final class PrivateDirectory {
     hasRealOutputParents = !isRealByParent.containsValue(false);
   }
 
+  /** Returns {@code outputs} unchanged unless they are optional. */
+  private List<String> omitAbsentOutputs(List<String> outputs) throws IOException {
+    List<String> remaining = new ArrayList<>();
+    for (String output : outputs) {
+      if (!hasOptionalOutputs
+          || Files.exists(aliases.shortenPath(directory.resolve(output)), NOFOLLOW_LINKS)) {
+        remaining.add(output);
+      }
+    }
+    return remaining;
+  }
+
   /** Returns whether {@code path} is a directory with no symbolic link on its way from this one. */
   private boolean isRealDirectory(Path path) throws IOException {
     return Files.isDirectory(aliases.shortenPath(path), NOFOLLOW_LINKS)
@@ -147,7 +162,7 @@ final class PrivateDirectory {
   }
 
   Optional<ResultSaver.OutputCollector> findOutputs(List<String> outputs, boolean succeeded) {
-    return succeeded && !outputs.isEmpty()
+    return (succeeded || hasOptionalOutputs) && !outputs.isEmpty()
         ? Optional.of(sink -> collectOutputs(outputs, sink))
         : Optional.empty();
   }
@@ -159,6 +174,7 @@ final class PrivateDirectory {
   private List<FileEntry> collectOutputs(List<String> outputs, BlobSink sink) throws IOException {
     // An engineer may have changed the files while a breakpoint held the attempt.
     checkOutputs(outputs);
-    return new TreeScanner(sink, _ -> true, aliases).scanPaths(directory, outputs);
+    return new TreeScanner(sink, _ -> true, aliases)
+        .scanPaths(directory, omitAbsentOutputs(outputs));
   }
 }

@@ -161,6 +161,7 @@ final class Workspace {
         specification.getOutputsList(),
         file -> scratchPaths.containsPath(file.toString()),
         specification.getReceiverNamesCount() > 0,
+        /* waitsForJobs= */ !specification.getIsRemoteAction(),
         temporaryDirectories);
   }
 

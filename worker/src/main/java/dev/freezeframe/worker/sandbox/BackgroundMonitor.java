@@ -90,15 +90,16 @@ final class BackgroundMonitor {
   /** Never returns normally, because the end of the sandbox interrupts this thread. */
   private void endSandbox() throws IOException, InterruptedException {
     boolean succeeded = shellExit.exitCode() == 0;
+    boolean waitsForJobs = succeeded && files.specification().waitsForJobs();
     SandboxExit cleanExit = shellExit;
     // After a failure, nothing that these processes do can change the result.
-    if (!waitUntil(this::isLogClosed, executionTime.plus(GRACE_PERIOD)) && succeeded) {
+    if (!waitUntil(this::isLogClosed, executionTime.plus(GRACE_PERIOD)) && waitsForJobs) {
       cleanExit = waitForLogWriters();
     }
     Duration deadline = executionTime.plus(succeeded ? GRACE_PERIOD : Duration.ZERO);
-    if (succeeded && cleanExit.equals(shellExit) && files.hasPrivateResults()) {
+    if (waitsForJobs && cleanExit.equals(shellExit) && files.hasPrivateResults()) {
       cleanExit = waitForRemainingJobs();
-    } else if (succeeded && files.hasBuildOutputs()) {
+    } else if (waitsForJobs && files.hasBuildOutputs()) {
       cleanExit = waitForBuildJobs();
     }
     while (true) {

@@ -23,6 +23,7 @@ import java.util.function.Predicate;
  * @param isScratchFile selects, by the path that the task sees, the files in {@code overlays} that
  *     are not saved
  * @param sendsMessages whether its processes can add to the result without changing a file
+ * @param waitsForJobs whether it waits for background jobs for longer than a grace period
  * @param temporaryDirectories applies only with namespaces
  */
 public record SandboxSpecification(
@@ -37,6 +38,7 @@ public record SandboxSpecification(
     List<String> outputs,
     Predicate<Path> isScratchFile,
     boolean sendsMessages,
+    boolean waitsForJobs,
     TemporaryDirectories temporaryDirectories) {
   public SandboxSpecification {
     environment = Map.copyOf(environment);
@@ -68,6 +70,7 @@ public record SandboxSpecification(
         outputs,
         _ -> false,
         /* sendsMessages= */ false,
+        /* waitsForJobs= */ true,
         TemporaryDirectories.IN_MEMORY);
   }
 
@@ -84,6 +87,7 @@ public record SandboxSpecification(
         outputs,
         isScratchFile,
         sendsMessages,
+        waitsForJobs,
         temporaryDirectories);
   }
 }

@@ -69,6 +69,19 @@ class BackgroundProcessTest {
     }
   }
 
+  @Test
+  void remoteActionKillsItsJobsAndFailsOnlyIfOneHasAnOutputOpen() throws Exception {
+    try (var fixture = new LauncherFixture(directory, LauncherKind.NAMESPACES_SIGNAL)) {
+      fixture.waitsForJobs = false;
+      TestTask logWriter = fixture.launchTask("sleep 600 & echo complete >output");
+      TestTask outputWriter = fixture.launchTask("exec >output 2>&1; sleep 600 &");
+
+      logWriter.waitForOutput();
+      assertThat(logWriter.directory().resolve("output")).hasContent("complete");
+      assertThat(outputWriter.waitForExit()).isInstanceOf(SandboxExit.OutputIncomplete.class);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void reportsKillOfBackgroundProcessAsSignal(LauncherKind kind) throws Exception {

@@ -31,6 +31,7 @@ public final class LauncherFixture implements AutoCloseable {
   final SandboxLauncher launcher;
   private final Optional<Path> cgroup;
   SchedulingPolicy policy = SchedulingPolicy.IDLE;
+  boolean waitsForJobs = true;
   TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
 
   public LauncherFixture(Path directory, LauncherKind kind) throws IOException {
@@ -137,6 +138,7 @@ public final class LauncherFixture implements AutoCloseable {
             List.of("output"),
             _ -> false,
             /* sendsMessages= */ false,
+            waitsForJobs,
             temporaryDirectories);
     Sandbox sandbox = launcher.createSandbox(specification, handler, exit::complete);
     sandbox.thaw();

@@ -90,8 +90,9 @@ record BreakpointRoutes(CoordinatorService service) implements RouteGroup {
   }
 
   private static void checkGlobMatches(String glob, RunView run) {
-    if (run.graph().getPlan().getTasksList().stream()
-        .noneMatch(task -> TaskGlob.matches(glob, task.getName()))) {
+    if (!run.header().getIsOpen()
+        && run.graph().getPlan().getTasksList().stream()
+            .noneMatch(task -> TaskGlob.matches(glob, task.getName()))) {
       throw ApiException.createInvalidRequest(
           "glob \"" + glob + "\" matches no task of run " + run.header().getId());
     }

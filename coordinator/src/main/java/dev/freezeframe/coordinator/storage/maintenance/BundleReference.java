@@ -102,7 +102,9 @@ public record BundleReference(
    * the channel log of a failed sender.
    */
   boolean needsRebuild() {
-    return RunStates.isRunning(run.header()) && attempt.filter(this::isNeeded).isPresent();
+    return RunStates.isRunning(run.header())
+        && !run.graph().isRemoteBuild()
+        && attempt.filter(this::isNeeded).isPresent();
   }
 
   private boolean isNeeded(AttemptId producer) {

@@ -47,6 +47,44 @@ operations:
     query:
       expected_task_count: {type: integer, description: The request is refused unless the run has this many tasks.}
     reply: run.RunStatus
+  POST /v1/runs/{run}/actions:
+    id: appendAction
+    summary: Appends a task to a remote build, with a suffix if its name is in use.
+    query:
+      sources: {description: The ID of the upload that holds the task's sources.}
+    request: {application/x-protobuf: {schema: {description: A TaskPlan with a random append_fingerprint.}}}
+    reply: run.AppendedTask
+  POST /v1/runs/{run}/action-lookup:
+    id: lookUpAction
+    summary: Appends a task to a remote build if a retained run has its result.
+    request: {application/x-protobuf: {schema: {description: An ActionLookup.}}}
+    reply: {application/x-protobuf: {schema: {description: An ActionLookupReply.}}}
+  POST /v1/runs/{run}/action-results:
+    id: awaitActionResults
+    summary: Waits for further results of a remote build, and restarts its idle timeout.
+    query:
+      timeout_ms: {type: integer, default: 0}
+    request: {application/x-protobuf: {schema: {description: A ResultCursor.}}}
+    reply: {application/x-protobuf: {schema: {description: A ResultPage.}}}
+  POST /v1/blobs/stage:
+    id: stageBlobs
+    summary: Plans an upload, whose workers first fetch the blobs that are outputs of remote builds.
+    query:
+      key: {required: true, description: Uploads with the same key go to the same workers.}
+    request: {application/x-protobuf: {schema: {description: A DigestList.}}}
+    reply: {application/x-protobuf: {schema: {description: An UploadPlan.}}}
+  POST /v1/blobs/locate:
+    id: locateBlob
+    summary: Names the workers that hold an output of a remote build.
+    request: {application/x-protobuf: {schema: {description: A Digest.}}}
+    reply: {application/x-protobuf: {schema: {description: A WorkerIdList.}}}
+  POST /v1/bulk/blob:
+    id: downloadBlob
+    summary: Streams one blob from a worker. Any replica serves it.
+    query:
+      worker: {required: true}
+    request: {application/x-protobuf: {schema: {description: A Digest.}}}
+    reply: {application/x-protobuf: {schema: {description: The content.}}}
   POST /v1/runs/{run}/plan:
     id: revisePlan
     summary: Merges the plan of a regenerated manifest into a Ninja build, after a restart.
