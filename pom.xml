@@ -31,6 +31,7 @@
     <module>worker</module>
     <module>client</module>
     <module>ninja</module>
+    <module>bazel</module>
     <module>dap</module>
     <module>cli</module>
     <module>testing/architecture</module>
@@ -127,6 +128,11 @@
       </dependency>
       <dependency>
         <groupId>dev.freezeframe</groupId>
+        <artifactId>freezeframe-bazel</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.freezeframe</groupId>
         <artifactId>freezeframe-dap</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -165,6 +171,18 @@
         <groupId>com.google.protobuf</groupId>
         <artifactId>protobuf-java</artifactId>
         <version>${protobuf.version}</version>
+      </dependency>
+      <!-- grpc-java asks for the variant for Android, and CEL for this one. -->
+      <dependency>
+        <groupId>com.google.guava</groupId>
+        <artifactId>guava</artifactId>
+        <version>33.7.2-jre</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-9</version>
+        <classifier>linux_amd64</classifier>
       </dependency>
       <dependency>
         <groupId>org.snakeyaml</groupId>

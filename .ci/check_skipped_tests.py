@@ -23,6 +23,8 @@ ALLOWED_REASONS = (
     "with little space",
     "less than twice its headroom free",
     "the user nobody cannot read",
+    # conda-forge has no build of it for every machine.
+    "Bazel is not installed",
 )
 
 

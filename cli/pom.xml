@@ -48,6 +48,11 @@
       <artifactId>logback-classic</artifactId>
       <version>1.6.8</version>
     </dependency>
+    <!-- Last, so that other commands find their classes before they reach the jars of gRPC. -->
+    <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-bazel</artifactId>
+    </dependency>
   </dependencies>
 
   <!-- The launcher runs target/freezeframe.jar, whose manifest lists the jars in target/lib. -->

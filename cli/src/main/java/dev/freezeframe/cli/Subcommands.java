@@ -24,6 +24,8 @@ import dev.freezeframe.cli.node.LocalCommand;
 import dev.freezeframe.cli.node.ReplicaCommand;
 import dev.freezeframe.cli.node.WorkerCommand;
 import dev.freezeframe.cli.run.ArtifactsCommand;
+import dev.freezeframe.cli.run.BazelCommand;
+import dev.freezeframe.cli.run.BazelGatewayCommand;
 import dev.freezeframe.cli.run.CancelCommand;
 import dev.freezeframe.cli.run.DeleteCommand;
 import dev.freezeframe.cli.run.DownloadCommand;
@@ -54,6 +56,8 @@ final class Subcommands {
       run
       submit
       ninja
+      bazel
+      bazel-gateway
       validate
       list
       status
@@ -106,6 +110,8 @@ final class Subcommands {
       case "demo" -> new DemoCommand(Main::run);
       case "run" -> new RunCommand();
       case "ninja" -> new NinjaCommand();
+      case "bazel" -> new BazelCommand();
+      case "bazel-gateway" -> new BazelGatewayCommand();
       case "submit" -> new SubmitCommand();
       case "validate" -> new ValidateCommand();
       case "list" -> new ListCommand();

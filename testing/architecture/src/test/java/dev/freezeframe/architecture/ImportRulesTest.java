@@ -52,6 +52,7 @@ class ImportRulesTest {
           artifact,    protocol files transport
           client,      protocol files action api workflow
           ninja,       protocol files action api workflow client
+          bazel,       protocol files action api workflow client
           worker,      protocol files action transport artifact condition task ninja.manifest
           coordinator, protocol files action transport artifact condition api workflow web ninja.manifest
           """)
@@ -91,7 +92,7 @@ class ImportRulesTest {
   void frontEndsReachAClusterOnlyThroughTheClient() {
     noClasses()
         .that()
-        .resideInAnyPackage(toPatterns("cli dap debugger ninja web"))
+        .resideInAnyPackage(toPatterns("bazel cli dap debugger ninja web"))
         .and()
         .resideOutsideOfPackages(toPatterns("cli.node"))
         .should()
@@ -105,6 +106,7 @@ class ImportRulesTest {
       textBlock =
           """
           io.netty,         transport.netty
+          io.grpc,          bazel
           org.bouncycastle, transport.tls
           com.alipay,       coordinator.raft
           ch.qos.logback,   cli.node
