@@ -21,10 +21,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/**
- * {@code freezeframe bazel} with the {@code bazel} on the PATH, and rules that need no download.
- */
+/** {@code freezeframe bazel} with a real Bazel, and rules that need no download. */
 class BazelIT {
+  private static final String BAZEL_PROGRAM = System.getProperty("freezeframe.bazel", "bazel");
+
   private static final String RULES =
       """
       def _run_command(context):
@@ -60,7 +60,8 @@ class BazelIT {
   @BeforeAll
   static void findBazel() {
     assumeTrue(
-        CommandRunner.forProgram("sh", "-c", "command -v bazel").run().exitCode() == 0,
+        CommandRunner.forProgram("sh", "-c", "command -v \"$0\"", BAZEL_PROGRAM).run().exitCode()
+            == 0,
         "Bazel is not installed");
   }
 
@@ -138,7 +139,7 @@ class BazelIT {
   }
 
   private CommandResult runBazel(List<String> options, String... bazelArguments) {
-    List<String> arguments = new ArrayList<>(List.of("bazel"));
+    List<String> arguments = new ArrayList<>(List.of("bazel", "--bazel", BAZEL_PROGRAM));
     arguments.addAll(options);
     arguments.addAll(
         List.of(
