@@ -315,15 +315,16 @@ class RemoteExecutionIT {
             "no arguments",
             client.createAction(Reapi.Command.newBuilder(), empty),
             "not a valid Command",
-            createAction("true").setCommandDigest(client.uploadBlob(copyFromUtf8("text"))),
-            "{pool=gpu}",
-            unmatched);
+            createAction("true").setCommandDigest(client.uploadBlob(copyFromUtf8("text"))));
 
     for (Map.Entry<String, Reapi.Action.Builder> entry : actionsByMessage.entrySet()) {
       Rpc.Status status = client.executeAction(entry.getValue()).getStatus();
       assertThat(status.getMessage()).contains(entry.getKey());
       assertThat(toCode(status)).isEqualTo(Code.INVALID_ARGUMENT);
     }
+    Rpc.Status withoutWorker = client.executeAction(unmatched).getStatus();
+    assertThat(withoutWorker.getMessage()).contains("{pool=gpu}");
+    assertThat(toCode(withoutWorker)).isEqualTo(Code.FAILED_PRECONDITION);
     assertThat(findRun(client).listTasks()).isEmpty();
   }
 

@@ -86,7 +86,8 @@ record RemoteActions(
                     .getLabelsMap()
                     .entrySet()
                     .containsAll(labels.entrySet()))) {
-      throw ApiException.createInvalidRequest(
+      throw new RefusalException(
+          RefusalException.Code.INVALID_STATE,
           "no worker has labels for the platform properties " + new TreeMap<>(labels));
     }
   }
