@@ -101,6 +101,10 @@ final class RunClock {
   private ClockResult lastResult = ClockResult.getDefaultInstance();
   private long lastStartNanos;
   private long lastRunningNanos;
+  private long lastLoggedMs;
+
+  /** The running time that rounds have measured while the log's stood at {@link #lastLoggedMs}. */
+  private long unloggedNanos;
 
   /** A longer round is slow. It grows under a constant overload, which must not stop the clock. */
   private long toleranceNanos;
@@ -152,6 +156,8 @@ final class RunClock {
   }
 
   void onRerunChanged(int task) {
+    // The rerun's start is a logged time, so earlier unlogged time must not count as its progress.
+    unloggedNanos = 0;
     repeatedWork.addIfRerun(task);
   }
 
@@ -266,14 +272,20 @@ final class RunClock {
       // The margin covers the drift of a worker's clock and the jitter of the announcements.
       result.setMaxCreditNanos(ended.runningNanos + ended.runningNanos / 8 + minToleranceNanos);
     }
-    repeatedWork
-        .findPositionMs(RunStates.getRunningTimeMs(run.getHeader(), ports.getLogTimeMs()))
-        .ifPresent(result::setRepeatedThroughMs);
+    repeatedWork.findPositionMs(readRunningTimeMs(ended)).ifPresent(result::setRepeatedThroughMs);
     lastResult = result.build();
 
     ClockUpdate update = createUpdate().build();
     ended.requesters.addAll(advances == wasAdvancing ? nextRequesters : run.getWorkers());
     ended.requesters.forEach(worker -> ports.sendUpdate(worker, update));
+  }
+
+  /** The run's own running time stands still while a new leader's wall clock is behind the log. */
+  private long readRunningTimeMs(Round ended) {
+    long loggedMs = RunStates.getRunningTimeMs(run.getHeader(), ports.getLogTimeMs());
+    unloggedNanos = loggedMs == lastLoggedMs ? unloggedNanos + ended.runningNanos : 0;
+    lastLoggedMs = loggedMs;
+    return loggedMs + Duration.ofNanos(unloggedNanos).toMillis();
   }
 
   private void logIfOverdue(Round pending) {

@@ -9,12 +9,14 @@ import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.UnreachablePeers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -265,6 +267,39 @@ final class RunClockTest {
 
     scenario.finishRun();
     assertThat(scenario.getAttempt(3).timeouts.getExpiredCount()).isZero();
+  }
+
+  /** The receiver has started 10 s after the sender, whose rerun gets those 10 s again. */
+  @Test
+  void rerunAdvancesWhileTheLeadersWallClockIsBehindTheLog() {
+    var isStepDue = new AtomicBoolean();
+    Interceptor clockStep =
+        new Interceptor() {
+          @Override
+          public LogRecord interceptProposal(LogRecord record) {
+            long stepMs = isStepDue.getAndSet(false) ? Duration.ofDays(1).toMillis() : 0;
+            return record.toBuilder().setClockStepMs(record.getClockStepMs() + stepMs).build();
+          }
+        };
+    Scenario lagging = new Scenario(new ClusterShape(4, 4, 1, false), clockStep);
+    lagging.addTask(CONNECT, computeFor(1000)).addReceivers(1);
+    lagging.addTask(CONNECT, receiveWithin(Duration.ofSeconds(40))).addDependencies(2);
+    lagging.addTask(computeFor(10));
+    lagging.startRun();
+    lagging.simulation.runFor(Duration.ofSeconds(12));
+    lagging.freezeRun();
+    lagging.executeCommand(Commands.createResume());
+    isStepDue.set(true);
+    lagging.setSafepointBreakpoint();
+    lagging.simulation.runFor(Duration.ofSeconds(20));
+
+    lagging.simulation.crashNode(lagging.getWorkerOf(0), Duration.ofSeconds(1));
+
+    lagging.waitUntil(() -> lagging.getAttemptNumbers().getFirst() == 2);
+    lagging.simulation.runFor(Duration.ofSeconds(45));
+    assertThat(lagging.getAttempt(1).timeouts.getExpiredCount()).isZero();
+    lagging.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(lagging.getAttempt(1).timeouts.getExpiredCount()).isOne();
   }
 
   /** Each member sends only after its timeouts, so the cycle stands still while the clock does. */
