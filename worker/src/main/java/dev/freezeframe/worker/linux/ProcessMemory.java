@@ -89,4 +89,10 @@ public final class ProcessMemory {
       throw new ErrnoException(call.name(), ErrnoException.EIO);
     }
   }
+
+  /** Returns whether the two processes are known to have one address space, as after a vfork. */
+  public static boolean isShared(int firstPid, int secondPid) {
+    int kcmpVm = 1;
+    return SystemCall.KCMP.tryInvokeFast(firstPid, secondPid, kcmpVm, 0, 0) == 0;
+  }
 }

@@ -33,11 +33,13 @@ final class CallTranslator {
 
   private final VdsoImage image;
   private final VirtualClock clock;
+  private final StatSites statSites;
   private final Semaphore slotPermits = new Semaphore(ClockStub.SLOT_COUNT);
   private final Queue<Integer> freeSlotIndexes =
       new ConcurrentLinkedQueue<>(IntStream.range(0, ClockStub.SLOT_COUNT).boxed().toList());
 
-  CallTranslator(VdsoImage image, VirtualClock clock) {
+  CallTranslator(VdsoImage image, VirtualClock clock, StatSites statSites) {
+    this.statSites = statSites;
     this.image = image;
     this.clock = clock;
   }
@@ -49,6 +51,10 @@ final class CallTranslator {
       case TIMER_SETTIME, TIMERFD_SETTIME -> translateTimer(kind, abortCall(call, thread), thread);
       case UTIME, UTIMES, FUTIMESAT, UTIMENSAT ->
           translateNewFileTimes(kind, abortCall(call, thread), thread);
+      case STAT, LSTAT, FSTAT, NEWFSTATAT, STATX -> {
+        translateResult(kind, call, thread);
+        statSites.patchSite(kind, call, thread);
+      }
       default -> translateResult(kind, call, thread);
     }
   }
@@ -58,7 +64,7 @@ final class CallTranslator {
     if (thread.waitForStop() == SeizedThread.Stop.EXEC) {
       Vdso vdso = Vdso.locateVdso(image, thread.getThreadId());
       vdso.applyPatch(thread);
-      vdso.writeClockOffset(thread, clock.getOffsetNanos());
+      vdso.writeClock(thread, clock);
       return;
     }
     Registers registers = thread.readRegisters();

@@ -18,7 +18,7 @@ final class ClockStub {
   static final int CODE_BYTES = 0xd0;
 
   /** The slots follow the code. Each holds the translated argument of one system call. */
-  static final int SLOT_COUNT = 8;
+  static final int SLOT_COUNT = 6;
 
   static final int SLOT_BYTES = 32;
   static final int TOTAL_BYTES = CODE_BYTES + SLOT_COUNT * SLOT_BYTES;

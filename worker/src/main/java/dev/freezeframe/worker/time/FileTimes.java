@@ -19,6 +19,13 @@ final class FileTimes {
   /** A hidden interval that ends at {@code endNanos}, after which the clock has this offset. */
   private record Interval(long endNanos, long offsetNanos) {}
 
+  /**
+   * The part of the mapping that the {@link StatStub} applies. A time before {@code oldLimitSeconds}
+   * is unchanged, and one from {@code newStartSeconds} until {@code newLimitSeconds} loses {@code
+   * offsetNanos}.
+   */
+  record Bounds(long offsetNanos, long oldLimitSeconds, long newStartSeconds, long newLimitSeconds) {}
+
   private final LongSupplier wallClock;
   private final NavigableMap<Long, Interval> intervalsByRealStart = new TreeMap<>();
   private final NavigableMap<Long, Interval> intervalsByVirtualStart = new TreeMap<>();
@@ -44,6 +51,19 @@ final class FileTimes {
     var interval = new Interval(endNanos + stepNanos, previousOffsetNanos + durationNanos);
     intervalsByRealStart.put(startNanos + stepNanos, interval);
     intervalsByVirtualStart.put(startNanos + stepNanos - previousOffsetNanos, interval);
+  }
+
+  synchronized Bounds getBounds() {
+    if (intervalsByRealStart.isEmpty()) {
+      return new Bounds(0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+    followClockStep(wallClock.getAsLong());
+    Interval last = intervalsByRealStart.lastEntry().getValue();
+    return new Bounds(
+        last.offsetNanos(),
+        Math.floorDiv(intervalsByRealStart.firstKey() - stepNanos, Timespec.NANOS_PER_SECOND),
+        Math.ceilDiv(last.endNanos() - stepNanos, Timespec.NANOS_PER_SECOND),
+        Math.floorDiv(limitNanos, Timespec.NANOS_PER_SECOND));
   }
 
   /** A time within a hidden interval becomes the time at which the task's clock stood. */

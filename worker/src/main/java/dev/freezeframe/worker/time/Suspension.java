@@ -91,7 +91,7 @@ final class Suspension implements AutoCloseable {
   void resumeTimers() {
     for (TaskProcesses.Target target : targetsByPid.values()) {
       try {
-        processes.resumeProcess(target, clock.getOffsetNanos());
+        processes.resumeProcess(target, clock);
       } catch (IOException e) {
         leaks.reportFailure(target.thread().getThreadId(), e);
       }

@@ -115,6 +115,7 @@ final class TaskFilter {
 
   /** The handler of {@code handlerFilter} sees its own calls first, and no others. */
   SeccompListener.Interceptor shareListener(SeccompFilter handlerFilter) {
+    calls.recordObserver();
     return new Interceptor() {
       @Override
       public boolean isOwnCall(SeccompListener listener) {

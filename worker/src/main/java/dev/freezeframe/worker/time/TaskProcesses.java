@@ -86,13 +86,13 @@ final class TaskProcesses {
     }
   }
 
-  void resumeProcess(Target target, long offsetNanos) throws IOException {
-    target.vdso().writeClockOffset(target.thread(), offsetNanos);
+  void resumeProcess(Target target, VirtualClock clock) throws IOException {
+    target.vdso().writeClock(target.thread(), clock);
     ProcessTimers timers = timersByPid.get(target.process().pid());
     if (timers != null && timers.hasSuspendedTimer()) {
       tracer.get().raisePriority(target.process().pid(), target.thread().getThreadId());
       try (var injector = new CallInjector(target.thread(), target.vdso())) {
-        timers.resumeTimers(injector, offsetNanos);
+        timers.resumeTimers(injector, clock.getOffsetNanos());
       }
     }
   }

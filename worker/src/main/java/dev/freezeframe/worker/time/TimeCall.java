@@ -97,6 +97,13 @@ enum TimeCall {
     };
   }
 
+  boolean returnsFileTimes() {
+    return switch (this) {
+      case NEWFSTATAT, FSTAT, STATX, STAT, LSTAT -> true;
+      default -> false;
+    };
+  }
+
   /** Returns whether the call can wait for a disk or a file server. */
   boolean accessesFiles() {
     return switch (this) {

@@ -31,6 +31,7 @@ final class TrappedCalls {
   private static final Set<Integer> I386_CLOCK_SETTERS = Set.of(25, 79, 124, 264, 343, 404, 405);
 
   private final VdsoImage image;
+  private final StatSites statSites;
   private final CallTranslator translator;
   private final Leaks leaks;
 
@@ -45,7 +46,13 @@ final class TrappedCalls {
     this.retainedThreads = retainedThreads;
     this.image = image;
     this.leaks = leaks;
-    translator = new CallTranslator(image, clock);
+    statSites = new StatSites(image);
+    translator = new CallTranslator(image, clock, statSites);
+  }
+
+  /** The task's observer has to see every {@code stat}. */
+  void recordObserver() {
+    statSites.recordObserver();
   }
 
   void setStopping(boolean isStopping) {
@@ -60,7 +67,7 @@ final class TrappedCalls {
 
   /** Returns whether {@code call} needs no {@link #handleCall}. Does not block. */
   boolean canContinue(SeccompCall call) {
-    return !isForeignCall(call) && TimeCall.findCall(call.getNumber()).isEmpty();
+    return !isForeignCall(call) && TimeCall.findCall(call.getNumber()).map(kind -> kind.returnsFileTimes() && StatSites.isConvertedByStub(call)).orElse(true);
   }
 
   private static boolean isForeignCall(SeccompCall call) {

@@ -101,8 +101,19 @@ final class Vdso {
     stubAddress = OptionalLong.of(address + position);
   }
 
-  void writeClockOffset(SeizedThread thread, long offsetNanos) throws IOException {
-    thread.writeWords(getStubAddress() + ClockStub.CLOCK_OFFSET_POSITION, offsetNanos);
+  void writeClock(SeizedThread thread, VirtualClock clock) throws IOException {
+    thread.writeWords(getStubAddress() + ClockStub.CLOCK_OFFSET_POSITION, clock.getOffsetNanos());
+    FileTimes.Bounds bounds = clock.getFileTimes().getBounds();
+    thread.writeWords(
+        getStatStubAddress(),
+        bounds.offsetNanos(),
+        bounds.oldLimitSeconds(),
+        bounds.newStartSeconds(),
+        bounds.newLimitSeconds());
+  }
+
+  long getStatStubAddress() throws IOException {
+    return getStubAddress() + ClockStub.TOTAL_BYTES;
   }
 
   private long getStubAddress() throws IOException {

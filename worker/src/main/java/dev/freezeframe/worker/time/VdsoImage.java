@@ -52,7 +52,7 @@ final class VdsoImage {
     callPosition = findCallInstruction();
     int tailPosition = Math.ceilDiv(getUsedBytes(bytes), 16) * 16;
     stubPosition =
-        usesTail && tailPosition + ClockStub.TOTAL_BYTES <= content.length
+        usesTail && tailPosition + ClockStub.TOTAL_BYTES + StatStub.COOKIE_POSITION <= content.length
             ? OptionalInt.of(tailPosition)
             : OptionalInt.empty();
   }
@@ -89,6 +89,12 @@ final class VdsoImage {
   /** Returns nothing if the stub needs a page of its own. */
   OptionalInt findStubPosition() {
     return stubPosition;
+  }
+
+  /** Returns the room behind the {@link ClockStub}. */
+  int getStatStubRoomBytes() {
+    return (stubPosition.isPresent() ? getByteCount() - stubPosition.getAsInt() : PAGE_BYTES)
+        - ClockStub.TOTAL_BYTES;
   }
 
   long getWord(int position) {

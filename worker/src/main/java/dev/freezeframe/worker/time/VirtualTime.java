@@ -433,7 +433,7 @@ public final class VirtualTime {
   private void updateLateProcess(StoppedProcess process, ProcessState state) throws IOException {
     TaskProcesses.Target target = getProcesses().inspectProcess(process, state.hasFilter());
     boolean hasExpiredTimer = getProcesses().suspendProcess(target, state.offsetNanos());
-    getProcesses().resumeProcess(target, clock.getOffsetNanos());
+    getProcesses().resumeProcess(target, clock);
     if (hasExpiredTimer && clock.getOffsetNanos() - state.offsetNanos() > TOLERANCE.toNanos()) {
       leaks.reportVisibleStop(
           TaskAccess.describeProcess(process.pid())

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.time;
 
+import java.util.List;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.worker.linux.SeizedThread;
@@ -20,17 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClockStubTest {
   @Test
   void codeAndPositionsMatchTheListing(@TempDir Path directory) throws Exception {
-    try (InputStream listing = ClockStub.class.getResourceAsStream("clock_stub.s")) {
-      Files.copy(listing, directory.resolve("stub.s"));
-    }
-
-    Process process =
-        new ProcessBuilder("sh", "-ec", "cc -c stub.s; objcopy -O binary stub.o code; nm -n stub.o")
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .start();
-
-    assertThat(process.inputReader().lines())
+    assertThat(assembleListing("clock_stub.s", directory))
         .containsExactly(
             describeSymbol(ClockStub.CLOCK_OFFSET_POSITION, "clock_offset"),
             describeSymbol(ClockStub.CLOCK_GETTIME_POSITION, "clock_gettime"),
@@ -42,11 +34,39 @@ class ClockStubTest {
         .isEqualTo(Files.readAllBytes(directory.resolve("code")));
   }
 
+  @Test
+  void statCodeAndPositionsMatchTheListing(@TempDir Path directory) throws Exception {
+    assertThat(assembleListing("stat_stub.s", directory))
+        .containsExactly(
+            describeSymbol(0, "parameters"),
+            describeSymbol(StatStub.COOKIE_POSITION, "cookie"),
+            describeSymbol(StatStub.CONVERT_STAT_POSITION, "convert_stat"),
+            describeSymbol(StatStub.CONVERT_STATX_POSITION, "convert_statx"),
+            describeSymbol(StatStub.TRAMPOLINE_POSITION, "trampoline"));
+    assertThat(StatStub.getCode())
+        .hasSize(StatStub.TRAMPOLINE_POSITION + StatStub.TRAMPOLINE_BYTES)
+        .isEqualTo(Files.readAllBytes(directory.resolve("code")));
+  }
+
+  /** Writes the file {@code code}, and returns the symbols. */
+  private static List<String> assembleListing(String name, Path directory) throws IOException {
+    try (InputStream listing = ClockStub.class.getResourceAsStream(name)) {
+      Files.copy(listing, directory.resolve("stub.s"));
+    }
+    return new ProcessBuilder("sh", "-ec", "cc -c stub.s; objcopy -O binary stub.o code; nm -n stub.o")
+        .directory(directory.toFile())
+        .redirectErrorStream(true)
+        .start()
+        .inputReader()
+        .lines()
+        .toList();
+  }
+
   /** Some kernels leave no room at the end of their vDSO. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void patchedProcessSeesTheOffset(boolean usesTail) throws Exception {
-    Duration offset = Duration.ofDays(400);
+    Duration offset = Duration.ofSeconds(30);
     String script =
         "use Time::HiRes qw(gettimeofday clock_gettime); $| = 1; print qq($$\\n); <STDIN>;"
             + " printf qq(%d\\n), $_ for time, scalar gettimeofday, clock_gettime(0)";
@@ -75,7 +95,9 @@ class ClockStubTest {
     try {
       thread.waitForStop();
       Vdso.locateVdso(image, pid).applyPatch(thread);
-      Vdso.locateVdso(image, pid).writeClockOffset(thread, offset.toNanos());
+      var clock = new VirtualClock();
+      clock.inheritOffset(offset.toNanos());
+      Vdso.locateVdso(image, pid).writeClock(thread, clock);
       return true;
     } finally {
       thread.release();
