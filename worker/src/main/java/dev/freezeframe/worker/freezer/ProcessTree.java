@@ -91,7 +91,10 @@ final class ProcessTree {
           table.readStatus(pid).flatMap(status -> findProcess(status.parentPid()));
       TrackedProcess process =
           processesByPid.computeIfAbsent(pid, _ -> new TrackedProcess(pid, parent));
-      added |= !addThreads(process, listThreadIds(pid)).isEmpty();
+      for (TrackedThread thread : addThreads(process, listThreadIds(pid))) {
+        thread.mayBeInExec = true;
+        added = true;
+      }
     }
     return added;
   }
@@ -100,7 +103,9 @@ final class ProcessTree {
   boolean trySeize(TrackedThread thread) {
     TaskThread id = thread.id;
     // A seize waits for an exec, which can wait for a disk.
-    thread.inExec = id.threadId() == id.pid() && reader.isSleepingInExec(id.pid());
+    thread.inExec =
+        thread.mayBeInExec && id.threadId() == id.pid() && reader.isSleepingInExec(id.pid());
+    thread.mayBeInExec = true;
     thread.tracee = thread.inExec ? tracees.findTracee(id.threadId()) : tracees.seizeThread(id);
     thread.childless = false;
     thread.waitingInKernel = false;
@@ -138,7 +143,7 @@ final class ProcessTree {
       if (!process.threadsById.containsKey(threadId)) {
         TrackedThread thread = process.addThread(threadId);
         thread.tracee = tracees.findTracee(threadId);
-        hooks.beforeInterrupt(thread.id);
+        thread.mayBeInExec = hooks.beforeInterrupt(thread.id);
         threads.add(thread);
         changed = true;
       }

@@ -26,6 +26,9 @@ final class TrackedThread {
   /** The number of successive refusals of its seizure that no tracer explains. */
   int refusalCount;
 
+  /** False only between a sample that has found it outside exec and the next seize. */
+  boolean mayBeInExec = true;
+
   /** Whether the last attempt to seize it has found it asleep inside exec. */
   boolean inExec;
 

@@ -2,13 +2,12 @@ package dev.freezeframe.worker.linux;
 
 import java.io.File;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
-/** Reads procfs where speed does not matter. A process that has gone yields an empty result. */
+/** Reads procfs. A process that has gone yields an empty result. */
 public final class ProcessTable {
   private final ReadBuffer buffer = new ReadBuffer();
 
@@ -64,13 +63,10 @@ public final class ProcessTable {
     return readFile(pid, name, file -> buffer.readText(file, 0)).orElse("");
   }
 
-  private static <T> Optional<T> readFile(int pid, String name, FileParser<T> parser) {
-    try (var file = Descriptor.openFile(Path.of("/proc/" + pid, name), Descriptor.Access.READ)) {
-      return Optional.of(parser.parseFile(file));
+  private <T> Optional<T> readFile(int pid, String name, FileParser<T> parser) {
+    try {
+      return buffer.readFile("/proc/" + pid + "/" + name, parser);
     } catch (ErrnoException e) {
-      if (e.isProcessGone()) {
-        return Optional.empty();
-      }
       throw new UncheckedIOException(e);
     }
   }

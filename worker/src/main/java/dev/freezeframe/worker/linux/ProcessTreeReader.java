@@ -65,24 +65,7 @@ public final class ProcessTreeReader {
 
   private <T> T readFile(String fileName, FileParser<T> parser, T goneResult)
       throws ErrnoException {
-    path.setString(0, fileName);
-    long result =
-        SystemCall.OPENAT.tryInvokeFast(
-            Descriptor.AT_FDCWD, path.address(), Descriptor.Access.READ.flags, 0, 0);
-    if (isProcessGone(result)) {
-      return goneResult;
-    }
-    var file = new Descriptor(SystemCall.OPENAT.checkResult(result));
-    try {
-      return parser.parseFile(file);
-    } catch (ErrnoException e) {
-      if (e.isProcessGone()) {
-        return goneResult;
-      }
-      throw e;
-    } finally {
-      SystemCall.CLOSE.tryInvokeOnce(file.getNumber(), 0, 0, 0, 0);
-    }
+    return buffer.readFile(fileName, parser).orElse(goneResult);
   }
 
   private static boolean isProcessGone(long result) {

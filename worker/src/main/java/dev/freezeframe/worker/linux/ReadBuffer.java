@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** A reusable buffer that reads and parses small kernel files. Not thread-safe. */
 public final class ReadBuffer {
@@ -20,6 +21,29 @@ public final class ReadBuffer {
   private byte[] content = new byte[CHUNK_BYTES];
   private int length;
   private int position;
+
+  /** Opens and parses the procfs file {@code path}. Returns nothing if its process is gone. */
+  <T> Optional<T> readFile(String path, FileParser<T> parser) throws ErrnoException {
+    chunk.setString(0, path);
+    long result =
+        SystemCall.OPENAT.tryInvokeFast(
+            Descriptor.AT_FDCWD, chunk.address(), Descriptor.Access.READ.flags, 0, 0);
+    try {
+      if (result < 0) {
+        throw new ErrnoException("cannot open " + path, (int) -result);
+      }
+      return Optional.of(parser.parseFile(new Descriptor(result)));
+    } catch (ErrnoException e) {
+      if (e.isProcessGone()) {
+        return Optional.empty();
+      }
+      throw e;
+    } finally {
+      if (result >= 0) {
+        SystemCall.CLOSE.tryInvokeOnce(result, 0, 0, 0, 0);
+      }
+    }
+  }
 
   /** Reads the text from {@code offset} to the end of {@code file}. */
   public String readText(Descriptor file, long offset) throws ErrnoException {

@@ -27,6 +27,8 @@ import java.util.function.Supplier;
 final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   private static final Duration TRAP_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration MIN_POSTPONEMENT = Duration.ofMillis(50);
+
   private final VirtualTime time;
   private final EventLoop loop;
   private final Supplier<TaskFreezer> freezer;
@@ -59,7 +61,7 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
               if (freezer.get().isStopped()) {
                 return true;
               }
-              time.sampleThread(threadId);
+              // Any other wait than the expected one has only just begun, and needs no sample.
               return runningTracees.seizeThread(new TaskThread(pid, threadId)).isPresent();
             });
   }
@@ -109,8 +111,8 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   }
 
   @Override
-  public void beforeInterrupt(TaskThread thread) {
-    time.sampleThread(thread.threadId());
+  public boolean beforeInterrupt(TaskThread thread) {
+    return time.sampleThread(thread.threadId());
   }
 
   @Override
@@ -138,7 +140,10 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
     stoppedTask = Optional.of(task);
     tracees = Optional.of(task.tracees());
     time.confirmStop();
-    long delayNanos = time.getSuspensionDelay().toNanos();
+    scheduleSuspension(task, time.getSuspensionDelayNanos());
+  }
+
+  private void scheduleSuspension(StoppedTask task, long delayNanos) {
     loop.submitAction(() -> loop.scheduleAction(delayNanos, () -> suspendLater(task)));
   }
 
@@ -150,7 +155,10 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
                 false,
                 _ -> {
                   boolean isCurrent = stoppedTask.filter(found -> isSame(found, task)).isPresent();
-                  if (isCurrent) {
+                  long delayNanos = isCurrent ? time.getSuspensionDelayNanos() : 0;
+                  if (delayNanos > 0) {
+                    scheduleSuspension(task, Math.max(delayNanos, MIN_POSTPONEMENT.toNanos()));
+                  } else if (isCurrent) {
                     suspendTimers(task);
                   }
                   return isCurrent;

@@ -20,11 +20,12 @@ final class FileTimes {
   private record Interval(long endNanos, long offsetNanos) {}
 
   /**
-   * The part of the mapping that the {@link StatStub} applies. A time before {@code oldLimitSeconds}
-   * is unchanged, and one from {@code newStartSeconds} until {@code newLimitSeconds} loses {@code
-   * offsetNanos}.
+   * The part of the mapping that the {@link StatStub} applies. A time before {@code
+   * oldLimitSeconds} is unchanged, and one from {@code newStartSeconds} until {@code
+   * newLimitSeconds} loses {@code offsetNanos}.
    */
-  record Bounds(long offsetNanos, long oldLimitSeconds, long newStartSeconds, long newLimitSeconds) {}
+  record Bounds(
+      long offsetNanos, long oldLimitSeconds, long newStartSeconds, long newLimitSeconds) {}
 
   private final LongSupplier wallClock;
   private final NavigableMap<Long, Interval> intervalsByRealStart = new TreeMap<>();

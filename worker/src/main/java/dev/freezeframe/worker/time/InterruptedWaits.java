@@ -65,10 +65,10 @@ final class InterruptedWaits {
         .withResult(ERESTARTNOHAND);
   }
 
-  void sampleThread(int threadId) throws IOException {
+  void sampleThread(int threadId, Optional<CallLine> line) throws IOException {
     if (!plans.containsKey(threadId)) {
       samples.remove(threadId);
-      SleepSample.takeSample(threadId).ifPresent(sample -> samples.put(threadId, sample));
+      SleepSample.takeSample(threadId, line).ifPresent(sample -> samples.put(threadId, sample));
     }
   }
 

@@ -28,6 +28,7 @@ final class OutsidePeers {
   private final List<Connection> connections = new ArrayList<>();
   private final List<UnixConnection> unixConnections = new ArrayList<>();
   private final Set<InetSocketAddress> localAddresses = new HashSet<>();
+  private boolean hasUnconnectedSocket;
 
   /** Returns whether the {@code sockaddr} at {@code address} is an IP address but no loopback. */
   static boolean isRemoteAddress(int threadId, long address) throws IOException {
@@ -55,6 +56,7 @@ final class OutsidePeers {
     local.ifPresent(localAddresses::add);
     Optional<ByteBuffer> peerAddress = socket.findPeerAddress();
     if (peerAddress.isEmpty()) {
+      hasUnconnectedSocket = true;
       return;
     }
     Optional<InetSocketAddress> peer = parseAddress(peerAddress.get());
@@ -69,6 +71,11 @@ final class OutsidePeers {
         unixConnections.add(new UnixConnection(pid, peerPid));
       }
     }
+  }
+
+  /** Returns whether a socket listens, or can be in the middle of connecting. */
+  boolean mayGetConnection() {
+    return hasUnconnectedSocket;
   }
 
   /** Describes a connection whose other end belongs neither to {@code pids} nor to the worker. */

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.time;
 
 import static dev.freezeframe.worker.time.CallInjector.BUFFER;
+import static dev.freezeframe.worker.time.TimeCall.ITIMER_REAL;
 import static dev.freezeframe.worker.time.Timespec.MICROSECONDS;
 import static dev.freezeframe.worker.time.Timespec.NANOSECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -17,10 +18,9 @@ import java.util.Set;
 
 /** The alarm and the POSIX timers of one process, which only its own threads can set. */
 final class ProcessTimers {
-  private static final int SETITIMER = 38;
-  private static final int TIMER_SETTIME = 223;
+  private static final int SETITIMER = TimeCall.SETITIMER.getNumber();
+  private static final int TIMER_SETTIME = TimeCall.TIMER_SETTIME.getNumber();
   private static final int TIMER_GETTIME = 224;
-  private static final int ITIMER_REAL = 0;
   private static final int SIGALRM = 14;
   private static final int SI_TIMER = -2;
 
@@ -29,6 +29,8 @@ final class ProcessTimers {
 
   /** The timers that the last suspension has disarmed. */
   private Map<PosixTimer, TimerSetting> settings = Map.of();
+
+  private boolean hasPosixTimer;
 
   /**
    * Disarms the timers, and returns whether one may have expired since the stop.
@@ -41,6 +43,7 @@ final class ProcessTimers {
     Map<PosixTimer, TimerSetting> previousSettings = settings;
     settings = new HashMap<>();
     List<PosixTimer> timers = PosixTimer.listTimers(threadId);
+    hasPosixTimer = !timers.isEmpty();
     for (PosixTimer timer : timers) {
       long startNanos = System.nanoTime();
       long[] words = injector.injectWithBuffer(TIMER_GETTIME, new long[4], timer.id(), BUFFER);
@@ -64,6 +67,11 @@ final class ProcessTimers {
                 : setting);
     return TaskAccess.readStatus(threadId).hasSignal("ShdPnd", SIGALRM)
         || timers.stream().anyMatch(timer -> pendingTimerIds.contains(timer.id()));
+  }
+
+  /** Includes the disarmed ones. */
+  boolean hasAnyTimer() {
+    return hasPosixTimer || hasSuspendedTimer();
   }
 
   boolean hasSuspendedTimer() {

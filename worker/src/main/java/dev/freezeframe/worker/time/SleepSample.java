@@ -36,9 +36,9 @@ record SleepSample(
 
   private static final Map<Integer, Skew> SKEWS_BY_CPU = new ConcurrentHashMap<>();
 
-  /** Returns nothing unless the thread may be in a relative wait. Most need one read of procfs. */
-  static Optional<SleepSample> takeSample(int threadId) throws IOException {
-    Optional<CallLine> line = CallLine.readLine(threadId);
+  /** Returns nothing unless the thread may be in a relative wait. */
+  static Optional<SleepSample> takeSample(int threadId, Optional<CallLine> line)
+      throws IOException {
     Optional<BlockingCall> call = line.flatMap(found -> BlockingCall.findCall(found.number()));
     if (line.isEmpty() || call.isEmpty()) {
       return Optional.empty();

@@ -81,7 +81,8 @@ final class StatSites {
       return;
     }
     if (position == StatStub.TRAMPOLINE_POSITION) {
-      thread.writeWords(stubAddress + StatStub.COOKIE_POSITION, StatStub.createRoutineWords(cookie));
+      thread.writeWords(
+          stubAddress + StatStub.COOKIE_POSITION, StatStub.createRoutineWords(cookie));
     }
     thread.writeWords(
         stubAddress + position, StatStub.createTrampolineWords(kind, position, returnPosition));
@@ -89,7 +90,9 @@ final class StatSites {
     long distance = position - (returnPosition - SITE_BYTES + JUMP_BYTES);
     thread.writeWords(
         endAddress - Long.BYTES,
-        0x050f_00000000_e900L | Integer.toUnsignedLong((int) distance) << Short.SIZE | previousByte);
+        0x050f_00000000_e900L
+            | Integer.toUnsignedLong((int) distance) << Short.SIZE
+            | previousByte);
   }
 
   private static int findFreeTrampoline(int threadId, long stubAddress, int roomBytes)

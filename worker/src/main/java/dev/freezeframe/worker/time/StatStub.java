@@ -7,8 +7,8 @@ import java.util.HexFormat;
 
 /**
  * The machine code that converts the result of a {@code stat} inside a task's process. It follows
- * the {@link ClockStub}, and its listing is the resource {@code stat_stub.s}. All positions are byte
- * offsets from its start.
+ * the {@link ClockStub}, and its listing is the resource {@code stat_stub.s}. All positions are
+ * byte offsets from its start.
  */
 final class StatStub {
   /** The {@link FileTimes.Bounds} precede it. */
@@ -53,7 +53,9 @@ final class StatStub {
     return toWords(copyCode(COOKIE_POSITION, TRAMPOLINE_POSITION).putLong(0, cookie));
   }
 
-  /** Returns a trampoline for {@code position}, which ends with a jump to {@code returnPosition}. */
+  /**
+   * Returns a trampoline for {@code position}, which ends with a jump to {@code returnPosition}.
+   */
   static long[] createTrampolineWords(TimeCall kind, int position, long returnPosition) {
     ByteBuffer code = copyCode(TRAMPOLINE_POSITION, TRAMPOLINE_POSITION + TRAMPOLINE_BYTES);
     code.putInt(FIRST_NUMBER_OPERAND, kind.getNumber());
@@ -81,7 +83,8 @@ final class StatStub {
   }
 
   private static ByteBuffer copyCode(int start, int end) {
-    return ByteBuffer.wrap(Arrays.copyOfRange(getCode(), start, end)).order(ByteOrder.LITTLE_ENDIAN);
+    return ByteBuffer.wrap(Arrays.copyOfRange(getCode(), start, end))
+        .order(ByteOrder.LITTLE_ENDIAN);
   }
 
   private static long[] toWords(ByteBuffer code) {

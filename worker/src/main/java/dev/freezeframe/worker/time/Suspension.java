@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,11 @@ final class Suspension implements AutoCloseable {
   private final Map<Integer, TaskProcesses.Target> targetsByPid = new LinkedHashMap<>();
   private final Set<Integer> threadIds = new HashSet<>();
   private final Set<Integer> searchedPids = new HashSet<>();
+
+  /**
+   * Whether a timer or a descriptor has been found that the task can use without a trapped call.
+   */
+  private boolean hasFinding;
 
   Suspension(VirtualClock clock, TaskProcesses processes, Leaks leaks) {
     this.clock = clock;
@@ -52,17 +58,34 @@ final class Suspension implements AutoCloseable {
     return threadIds.contains(threadId);
   }
 
+  /** Adds a process that is known to have nothing to suspend. */
+  void addUnchangedProcess(TaskProcesses.Target target) {
+    addProcess(target);
+    searchedPids.add(target.process().pid());
+  }
+
+  /** Returns all targets if the search has found nothing, and otherwise none. */
+  Collection<TaskProcesses.Target> listCacheableTargets() {
+    return hasFinding ? List.of() : targetsByPid.values();
+  }
+
+  private void addProcess(TaskProcesses.Target target) {
+    targetsByPid.put(target.process().pid(), target);
+    threadIds.addAll(target.process().heldThreadIds());
+  }
+
   /**
    * @param offsetNanos the clock offset with which the process has last run
    */
   void suspendProcess(TaskProcesses.Target target, long offsetNanos) {
-    targetsByPid.put(target.process().pid(), target);
-    threadIds.addAll(target.process().heldThreadIds());
+    addProcess(target);
     try {
       if (processes.suspendProcess(target, offsetNanos)) {
         clock.stop();
       }
+      hasFinding |= processes.hasAnyTimer(target.process().pid());
     } catch (IOException e) {
+      hasFinding = true;
       leaks.reportFailure(target.thread().getThreadId(), e);
     }
   }
@@ -84,7 +107,10 @@ final class Suspension implements AutoCloseable {
         }
       }
     }
-    return findings.stream().findFirst().or(() -> peers.findConnection(searchedPids));
+    Optional<String> finding =
+        findings.stream().findFirst().or(() -> peers.findConnection(searchedPids));
+    hasFinding |= finding.isPresent() || peers.mayGetConnection();
+    return finding;
   }
 
   /** Must follow the start of the clock. */
@@ -123,10 +149,12 @@ final class Suspension implements AutoCloseable {
         }
       } else if (target.equals("anon_inode:[io_uring]")) {
         findings.add(TaskAccess.describeProcess(pid) + " has an io_uring");
-      } else if (target.equals("anon_inode:[timerfd]")
-          && timerFiles.suspendTimer(
-              ForeignFile.duplicateFile(pid, threadId, number), clock.getOffsetNanos())) {
-        clock.stop();
+      } else if (target.equals("anon_inode:[timerfd]")) {
+        hasFinding = true;
+        if (timerFiles.suspendTimer(
+            ForeignFile.duplicateFile(pid, threadId, number), clock.getOffsetNanos())) {
+          clock.stop();
+        }
       }
     }
   }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Routes the {@link TimeCall}s of one task to {@link TrappedCalls}. They arrive through injected
@@ -24,6 +25,7 @@ final class TaskFilter {
   private final TrappedCalls calls;
   private final AttachmentCounter attachments;
   private final Leaks leaks;
+  private final AtomicLong changeCount = new AtomicLong();
   private volatile boolean active;
   private volatile OptionalLong lastCancellationNanos = OptionalLong.empty();
   private volatile OptionalLong lastCallNanos = OptionalLong.empty();
@@ -69,7 +71,15 @@ final class TaskFilter {
     return stalledCallNanos;
   }
 
-  private void recordCall() {
+  /** Counts the calls after which a stop has to inspect the task again. */
+  long getChangeCount() {
+    return changeCount.get();
+  }
+
+  private void recordCall(SeccompListener listener) {
+    if (TimeCall.findCall(listener.getNumber()).filter(TimeCall::needsNewInspection).isPresent()) {
+      changeCount.incrementAndGet();
+    }
     long nowNanos = System.nanoTime();
     lastCallNanos = OptionalLong.of(nowNanos);
     OptionalLong endNanos = lastStallEndNanos;
@@ -98,7 +108,7 @@ final class TaskFilter {
     if (!listener.tryReceiveCall()) {
       return Optional.empty();
     }
-    recordCall();
+    recordCall(listener);
     boolean hadFailedCall = interruptions.mayHaveFailedCall();
     interruptions.inspectCall();
     if (!hadFailedCall && interruptions.mayHaveFailedCall()) {
@@ -124,7 +134,7 @@ final class TaskFilter {
 
       @Override
       public boolean tryTakeCall(SeccompListener listener) {
-        recordCall();
+        recordCall(listener);
         if (!active) {
           return false;
         }

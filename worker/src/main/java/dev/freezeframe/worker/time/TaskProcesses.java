@@ -97,6 +97,11 @@ final class TaskProcesses {
     }
   }
 
+  boolean hasAnyTimer(int pid) {
+    ProcessTimers timers = timersByPid.get(pid);
+    return timers != null && timers.hasAnyTimer();
+  }
+
   boolean hasTimers() {
     return timersByPid.values().stream().anyMatch(ProcessTimers::hasSuspendedTimer);
   }

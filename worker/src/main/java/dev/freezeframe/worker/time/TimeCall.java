@@ -42,6 +42,12 @@ enum TimeCall {
   MQ_TIMEDRECEIVE(243),
   IO_URING_SETUP(425),
   CONNECT(42),
+  // These end the validity of the InspectionCache.
+  SOCKET(41),
+  ALARM(37),
+  SETITIMER(38),
+  TIMER_CREATE(222),
+  TIMERFD_CREATE(283),
   // A second listener is refused.
   SECCOMP(317),
   // For the AttachmentCounter.
@@ -60,6 +66,7 @@ enum TimeCall {
       List.of(FUTEX_WAIT_BITSET, 6, 11, 13);
 
   static final int TIMER_ABSTIME = 1;
+  static final int ITIMER_REAL = 0;
   private static final int SECCOMP_FILTER_FLAG_NEW_LISTENER = 8;
 
   static final List<Rule> RULES = Arrays.stream(values()).map(TimeCall::createRule).toList();
@@ -95,6 +102,18 @@ enum TimeCall {
       case CONNECT -> InterruptedCalls.Cause.EITHER;
       default -> InterruptedCalls.Cause.FILTER;
     };
+  }
+
+  /** Returns whether the call only has to be counted. */
+  boolean createsTimerOrSocket() {
+    return switch (this) {
+      case SOCKET, ALARM, SETITIMER, TIMER_CREATE, TIMERFD_CREATE -> true;
+      default -> false;
+    };
+  }
+
+  boolean needsNewInspection() {
+    return createsTimerOrSocket() || this == EXECVE || this == EXECVEAT || this == CONNECT;
   }
 
   boolean returnsFileTimes() {
@@ -137,6 +156,7 @@ enum TimeCall {
               number,
               0,
               IntStream.range(0, Integer.SIZE).filter(VirtualClock::isVirtual).boxed().toList());
+      case SETITIMER -> new Rule(number, 0, List.of(ITIMER_REAL));
       case PTRACE -> AttachmentCounter.RULE;
       case UTIME, UTIMES -> everyCall.withPointer(1);
       case UTIMENSAT, FUTIMESAT -> everyCall.withPointer(2);

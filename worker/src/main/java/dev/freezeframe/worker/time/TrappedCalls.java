@@ -67,7 +67,13 @@ final class TrappedCalls {
 
   /** Returns whether {@code call} needs no {@link #handleCall}. Does not block. */
   boolean canContinue(SeccompCall call) {
-    return !isForeignCall(call) && TimeCall.findCall(call.getNumber()).map(kind -> kind.returnsFileTimes() && StatSites.isConvertedByStub(call)).orElse(true);
+    return !isForeignCall(call)
+        && TimeCall.findCall(call.getNumber())
+            .map(
+                kind ->
+                    kind.createsTimerOrSocket()
+                        || (kind.returnsFileTimes() && StatSites.isConvertedByStub(call)))
+            .orElse(true);
   }
 
   private static boolean isForeignCall(SeccompCall call) {

@@ -74,6 +74,18 @@ final class Vdso {
     return stubAddress.isPresent();
   }
 
+  /** Returns whether the process of {@code threadId} has this patched vDSO. */
+  boolean isPatchedIn(int threadId) {
+    int entry = image.getClockEntryPosition();
+    try {
+      long target = getStubAddress() - address + ClockStub.CLOCK_GETTIME_POSITION;
+      return TaskAccess.getMemory().readLongs(threadId, address + entry, 1)[0]
+          == image.createJumpWord(entry, target);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   boolean containsAddress(long codeAddress) {
     return codeAddress >= address && codeAddress < address + image.getByteCount();
   }

@@ -52,7 +52,8 @@ final class VdsoImage {
     callPosition = findCallInstruction();
     int tailPosition = Math.ceilDiv(getUsedBytes(bytes), 16) * 16;
     stubPosition =
-        usesTail && tailPosition + ClockStub.TOTAL_BYTES + StatStub.COOKIE_POSITION <= content.length
+        usesTail
+                && tailPosition + ClockStub.TOTAL_BYTES + StatStub.COOKIE_POSITION <= content.length
             ? OptionalInt.of(tailPosition)
             : OptionalInt.empty();
   }

@@ -39,6 +39,8 @@ public final class VirtualTime {
   /** Stops of up to this length in total stay visible. */
   public static final Duration ACTIVATION_THRESHOLD = Duration.ofMillis(100);
 
+  private static final Duration MAX_SUSPENSION_DELAY = Duration.ofMillis(300);
+
   /** The thread that stops the task. */
   public interface Tracer {
     /**
@@ -55,7 +57,8 @@ public final class VirtualTime {
   private record ProcessState(long offsetNanos, boolean hasFilter) {}
 
   /** What exists only if the machine supports virtual time. */
-  private record Parts(TrappedCalls calls, TaskFilter filter, TaskProcesses processes) {}
+  private record Parts(
+      TrappedCalls calls, TaskFilter filter, TaskProcesses processes, InspectionCache cache) {}
 
   private final VirtualTimeService service;
   private final Leaks leaks = new Leaks();
@@ -86,7 +89,11 @@ public final class VirtualTime {
   private Parts createParts(VirtualTimeService.Support support, AttachmentCounter attachments) {
     var calls = new TrappedCalls(support.image(), clock, retainedThreads, leaks);
     var filter = new TaskFilter(support.pool(), calls, attachments, leaks);
-    return new Parts(calls, filter, new TaskProcesses(support, filter, this::getTracer));
+    return new Parts(
+        calls,
+        filter,
+        new TaskProcesses(support, filter, this::getTracer),
+        new InspectionCache(filter));
   }
 
   /** Must precede the first stop. {@code leakListener} is called on any thread. */
@@ -135,14 +142,18 @@ public final class VirtualTime {
     parts.ifPresent(found -> found.calls().setStopping(true));
   }
 
-  /** Must precede the thread's interrupt. */
-  public void sampleThread(int threadId) {
+  /** Must precede the thread's interrupt. Returns whether the thread may sleep in an exec. */
+  public boolean sampleThread(int threadId) {
+    if (parts.isEmpty()) {
+      return true;
+    }
     try {
-      if (parts.isPresent()) {
-        waits.sampleThread(threadId);
-      }
+      Optional<CallLine> line = CallLine.readLine(threadId);
+      waits.sampleThread(threadId, line);
+      return line.filter(found -> found.number() == TimeCall.EXECVE.getNumber()).isPresent();
     } catch (IOException _) {
       // A thread that may not be examined may not be traced either, which suspendTimers reports.
+      return true;
     }
   }
 
@@ -162,17 +173,22 @@ public final class VirtualTime {
       stop.confirmed = true;
       stop.startNanos = System.nanoTime();
       clock.stop();
+      service.recordConfirmation();
     }
   }
 
   /**
-   * Returns how long {@link #suspendTimers} can wait, so that it slows no other task's stop. Only a
-   * timer that expires in the meantime makes that time visible.
+   * Returns how much longer {@link #suspendTimers} can wait, so that it slows no other task's stop.
+   * Only a timer that expires in the meantime makes that time visible.
    */
-  public Duration getSuspensionDelay() {
-    return parts.filter(found -> found.processes().hasTimers()).isPresent()
-        ? Duration.ZERO
-        : ACTIVATION_THRESHOLD;
+  public long getSuspensionDelayNanos() {
+    if (parts.filter(found -> found.processes().hasTimers()).isPresent()) {
+      return 0;
+    }
+    long lengthNanos = currentStop.orElseThrow().getLengthNanos();
+    long quietDelayNanos =
+        service.getLastConfirmationNanos() + ACTIVATION_THRESHOLD.toNanos() - System.nanoTime();
+    return Math.max(Math.min(quietDelayNanos, MAX_SUSPENSION_DELAY.toNanos() - lengthNanos), 0);
   }
 
   /** Returns whether the current stop may not end without {@link #suspendTimers}. */
@@ -201,6 +217,9 @@ public final class VirtualTime {
     if (!stop.confirmed) {
       return;
     }
+    if (stop.suspension.isEmpty()) {
+      reuseInspection(stop, processes, untracedThreadIds);
+    }
     List<TaskProcesses.Target> targets = new ArrayList<>();
     Optional<String> obstacle =
         service
@@ -224,6 +243,16 @@ public final class VirtualTime {
     }
     Optional<String> finding = suspension.suspendDescriptors(processes);
     stop.exposure = stop.exposure.or(() -> finding);
+  }
+
+  private void reuseInspection(
+      ClockStop stop, List<StoppedProcess> processes, List<Integer> untracedThreadIds) {
+    Optional<List<TaskProcesses.Target>> targets =
+        parts.flatMap(found -> found.cache().findTargets(processes));
+    if (targets.isPresent() && active && untracedThreadIds.isEmpty()) {
+      stop.suspension = Optional.of(new Suspension(clock, getProcesses(), leaks));
+      targets.get().forEach(stop.suspension.get()::addUnchangedProcess);
+    }
   }
 
   /** Sets back the clock of a task that has not started, if the stop has been suspended. */
@@ -290,6 +319,11 @@ public final class VirtualTime {
     reportExposure(processes);
     if (stop.suspension.isPresent()) {
       recordLateProcesses(stop, processes);
+      parts
+          .orElseThrow()
+          .cache()
+          .storeTargets(
+              lateProcesses.isEmpty() ? stop.suspension.get().listCacheableTargets() : List.of());
       waits.dropExitedThreads();
       hasFilter = true;
       clock.startAfterHiddenStop();

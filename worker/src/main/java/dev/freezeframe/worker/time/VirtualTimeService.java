@@ -31,6 +31,7 @@ public final class VirtualTimeService {
   private final Optional<String> obstacle;
   private final Map<SeccompFilter, SeccompFilter> extendedFilters =
       Collections.synchronizedMap(new WeakHashMap<>());
+  private volatile long lastConfirmationNanos = System.nanoTime();
 
   /**
    * @param listeners is held by the watchdog
@@ -69,6 +70,15 @@ public final class VirtualTimeService {
   /** {@code attachments} counts the requests that an injected filter reports. */
   public VirtualTime createVirtualTime(AttachmentCounter attachments) {
     return new VirtualTime(this, attachments);
+  }
+
+  void recordConfirmation() {
+    lastConfirmationNanos = System.nanoTime();
+  }
+
+  /** Returns when the stop of any task was last confirmed. */
+  long getLastConfirmationNanos() {
+    return lastConfirmationNanos;
   }
 
   Optional<Support> findSupport() {

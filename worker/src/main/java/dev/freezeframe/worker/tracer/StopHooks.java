@@ -13,8 +13,13 @@ public interface StopHooks {
   /** A running task is about to be stopped. */
   default void beforeStop() {}
 
-  /** {@code thread} is about to be seized. The confirmation of the stop waits for this. */
-  default void beforeInterrupt(TaskThread thread) {}
+  /**
+   * {@code thread} is about to be seized. The confirmation of the stop waits for this. Returns
+   * false if the thread has been found not to sleep in an exec.
+   */
+  default boolean beforeInterrupt(TaskThread thread) {
+    return true;
+  }
 
   /**
    * The thread that had the ID of {@code thread} after {@code startNanos} will trap before its next

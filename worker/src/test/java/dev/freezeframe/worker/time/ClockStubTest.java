@@ -1,16 +1,16 @@
 package dev.freezeframe.worker.time;
 
-import java.util.List;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.worker.linux.SeizedThread;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -53,7 +53,8 @@ class ClockStubTest {
     try (InputStream listing = ClockStub.class.getResourceAsStream(name)) {
       Files.copy(listing, directory.resolve("stub.s"));
     }
-    return new ProcessBuilder("sh", "-ec", "cc -c stub.s; objcopy -O binary stub.o code; nm -n stub.o")
+    return new ProcessBuilder(
+            "sh", "-ec", "cc -c stub.s; objcopy -O binary stub.o code; nm -n stub.o")
         .directory(directory.toFile())
         .redirectErrorStream(true)
         .start()

@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StatSitesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void patchedSitesAgreeWithTrappedCalls(boolean isObserved, @TempDir Path directory) throws Exception {
+  void patchedSitesAgreeWithTrappedCalls(boolean isObserved, @TempDir Path directory)
+      throws Exception {
     for (String name : List.of("cases.h", "stat_sites.c")) {
       try (InputStream source = StatSitesTest.class.getResourceAsStream(name)) {
         Files.copy(source, directory.resolve(name));
