@@ -6,85 +6,44 @@ import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.freezer.CgroupFreezer;
 import dev.freezeframe.worker.freezer.TaskFreezer;
 import dev.freezeframe.worker.linux.AttachmentCounter;
-import dev.freezeframe.worker.linux.ChildProcess;
-import dev.freezeframe.worker.linux.ParentThread;
 import dev.freezeframe.worker.linux.ProcessTable;
-import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
-import dev.freezeframe.worker.linux.Signal;
-import dev.freezeframe.worker.linux.WaitStatus;
+import dev.freezeframe.worker.sandbox.SandboxLifecycle.Phase;
+import dev.freezeframe.worker.sandbox.SandboxLifecycle.Processes;
 import dev.freezeframe.worker.time.VirtualTime;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The life cycle of one sandbox. Public methods hand their work to the event loop. */
+/**
+ * Starts, stops and thaws the command of one sandbox, whose processes belong to its {@link
+ * SandboxLifecycle}. Public methods hand their work to the event loop.
+ */
 final class LinuxSandbox implements Sandbox {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LinuxSandbox.class);
-
   /** A command that ends sooner, and is never stopped, needs no tracer thread. */
   private static final Duration STOP_PREPARATION_DELAY = Duration.ofSeconds(1);
 
-  /** How long an attached command waits for the end of a sandbox that is exiting. */
-  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
-
   private static final Duration BLOCKED_CALL_POLL_INTERVAL = Duration.ofMillis(10);
-
-  /** Phases follow each other in this order, and {@code STARTED} can be skipped. */
-  private enum Phase {
-    /** The processes are being started. */
-    SETTING_UP,
-    /** The main process waits on the start pipe. */
-    READY,
-    /** The command has started, and its shell or a background process has yet to end. */
-    STARTED,
-    /** The processes have been killed. */
-    EXITING,
-    /** All processes are gone. */
-    EXITED
-  }
-
-  /** The processes of a sandbox, among which {@code main} is present until it is reaped. */
-  private record Processes(
-      Optional<ChildProcess> main,
-      Optional<ChildProcess> init,
-      ParentThread parent,
-      ProcessScope scope) {}
 
   private final Supervisor supervisor;
   private final CommandAttacher attacher;
   private final OutputFiles outputFiles;
   private final long tag;
-  private final SandboxSetup setup;
-  private final SchedulingPolicy policy;
+  private final SandboxLifecycle lifecycle;
   private final TaskFreezer freezer;
   private final TracingHold tracingHold;
-  private final VirtualTime time;
   private final VirtualTimeHooks hooks;
   private final DelayRecord delays = new DelayRecord();
   private final DiscardControl discards;
   private final HeldCallStop heldCallStop;
-  private final Consumer<SandboxExit> exitListener;
-  private final CompletableFuture<Boolean> commandStarted = new CompletableFuture<>();
-  private final CompletableFuture<Boolean> exited = new CompletableFuture<>();
+  private final StallMonitor stalls;
   private final DebuggerStops debuggerStops = new DebuggerStops();
-  private volatile Phase phase = Phase.SETTING_UP;
-
-  /** Present from the end of the setup until the remaining processes are killed. */
-  private volatile Optional<Processes> processes = Optional.empty();
-
   private volatile Optional<StopRequest> stopRequest = Optional.empty();
 
   /** That of {@link #requestStop}, until the thaw or until the exit has no stop left to confirm. */
@@ -93,21 +52,13 @@ final class LinuxSandbox implements Sandbox {
   /** Present from the preparation of a thaw until that thaw, or until the next stop request. */
   private Optional<CompletableFuture<Boolean>> examination = Optional.empty();
 
-  private Optional<BackgroundMonitor> backgroundMonitor = Optional.empty();
-
-  /** What the sandbox reports if the worker kills it. */
-  private SandboxExit killedExit = new SandboxExit.Signaled(Signal.KILL.getNumber());
-
   /** The untagged orphans that existed before the command started, and so are not its own. */
   private List<Integer> foreignOrphanPids = List.of();
 
   private Optional<Runnable> thawListener = Optional.empty();
-  private volatile OptionalLong abandonedCallNanos = OptionalLong.empty();
   private Duration clockOffset = Duration.ZERO;
   private Optional<CompletableFuture<Boolean>> clockPreparation = Optional.empty();
   private boolean startRequested;
-  private boolean killRequested;
-  private boolean killedByWatchdog;
   private int pendingThawCount;
   private volatile boolean needsThaw;
 
@@ -126,20 +77,19 @@ final class LinuxSandbox implements Sandbox {
     this.attacher = attacher;
     this.outputFiles = outputFiles;
     this.tag = tag;
-    this.setup = setup;
-    this.policy = policy;
-    this.exitListener = exitListener;
-    this.time = time;
+    lifecycle =
+        new SandboxLifecycle(this, supervisor, outputFiles, tag, setup, policy, exitListener);
     hooks = new VirtualTimeHooks(time, supervisor.getLoop(), this::getFreezer, this::recordLeak);
-    freezer = new TaskFreezer(this::listRootPids, cgroupFreezer, attachments, hooks);
+    freezer = new TaskFreezer(lifecycle::listRootPids, cgroupFreezer, attachments, hooks);
     discards = new DiscardControl(this, supervisor.getLoop(), delays);
     heldCallStop = new HeldCallStop(this, supervisor.getLoop(), delays);
+    stalls = new StallMonitor(delays, time, outputFiles.log());
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 
   @Override
   public void addStartListener(Runnable listener) {
-    var _ = commandStarted.thenRun(listener);
+    lifecycle.addStartListener(listener);
   }
 
   @Override
@@ -149,7 +99,7 @@ final class LinuxSandbox implements Sandbox {
         .submitAction(
             () -> {
               supervisor.detectStall();
-              if (phase == Phase.STARTED) {
+              if (lifecycle.getPhase() == Phase.STARTED) {
                 delays.beginStop();
               }
               beginStop(listener, /* acceptsBlockedCalls= */ true);
@@ -209,8 +159,8 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public void recordAbandonedCall() {
-    abandonedCallNanos = OptionalLong.of(System.nanoTime());
-    supervisor.getLoop().submitAction(this::judgeStalls);
+    stalls.recordAbandonedCall();
+    supervisor.getLoop().submitAction(discards::discardIfDue);
   }
 
   @Override
@@ -234,7 +184,7 @@ final class LinuxSandbox implements Sandbox {
         .getLoop()
         .submitAction(
             () -> {
-              if (phase != Phase.EXITED) {
+              if (lifecycle.getPhase() != Phase.EXITED) {
                 delays.recordDiscard(cause);
                 discards.discardIfDue();
               }
@@ -247,7 +197,7 @@ final class LinuxSandbox implements Sandbox {
         .getLoop()
         .submitAction(
             () -> {
-              heldCallStop.setCallHeld(held && phase != Phase.EXITED);
+              heldCallStop.setCallHeld(held && lifecycle.getPhase() != Phase.EXITED);
               discards.discardIfDue();
             });
   }
@@ -268,7 +218,7 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public void kill() {
-    supervisor.getLoop().submitAction(this::killProcesses);
+    supervisor.getLoop().submitAction(lifecycle::killProcesses);
   }
 
   @Override
@@ -305,7 +255,7 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public Optional<Disturbance> findDisturbance() {
-    recordBlockages();
+    stalls.recordBlockages();
     return delays.findVerdict();
   }
 
@@ -332,20 +282,7 @@ final class LinuxSandbox implements Sandbox {
   public AttachedCommand attachCommand(
       String command, StandardStreams streams, Optional<SystemCallHandler> handler)
       throws IOException {
-    // A command without the task's namespaces mounts its overlays, which only one sandbox may have.
-    if (phase == Phase.SETTING_UP) {
-      throw new IOException("the task's command has not started: its sandbox is being set up");
-    }
-    Optional<Processes> current = processes;
-    if (current.isEmpty()
-        && !exited
-            .copy()
-            .completeOnTimeout(false, EXIT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-            .join()) {
-      throw new IOException(
-          "the task's processes have been killed, but still exist after %d s"
-              .formatted(EXIT_TIMEOUT.toSeconds()));
-    }
+    Optional<Processes> current = lifecycle.waitUntilAttachable();
     return attacher.startCommand(
         current.flatMap(Processes::init),
         command,
@@ -374,23 +311,18 @@ final class LinuxSandbox implements Sandbox {
     };
   }
 
-  void watchSetup() throws IOException {
-    // The watchdog may have logged the previous holder of the tag after its exit.
-    supervisor.getWatchdog().takeKillRecord(tag);
-    setup.addCompletionListener(() -> supervisor.getLoop().submitAction(this::finishSetup));
-  }
-
   /** Starts or thaws the command, unless a stop, a debugger or the watchdog forbids it. */
   void executeIfPermitted() throws IOException {
     boolean waiting =
-        (phase == Phase.READY && startRequested) || (phase == Phase.STARTED && needsThaw);
+        (lifecycle.getPhase() == Phase.READY && startRequested)
+            || (lifecycle.getPhase() == Phase.STARTED && needsThaw);
     if (!waiting
         || stopRequest.isPresent()
         || tracingHold.isHeld()
-        || !(phase == Phase.STARTED ? tryPrepareThaw() : tryPrepareClock())) {
+        || !(lifecycle.getPhase() == Phase.STARTED ? tryPrepareThaw() : tryPrepareClock())) {
       return;
     }
-    if (phase == Phase.READY) {
+    if (lifecycle.getPhase() == Phase.READY) {
       foreignOrphanPids = supervisor.listUntaggedOrphans();
     } else {
       recordStoppedOrphans(supervisor.listUntaggedOrphans());
@@ -399,7 +331,7 @@ final class LinuxSandbox implements Sandbox {
       if (needsThaw) {
         supervisor.retryAfterFeed(this);
       } else {
-        abortStart(new SandboxExit.KilledByWatchdog());
+        lifecycle.abortStart(new SandboxExit.KilledByWatchdog());
       }
       return;
     }
@@ -407,10 +339,8 @@ final class LinuxSandbox implements Sandbox {
     supervisor.detectStall();
     needsThaw = false;
     supervisor.getUntaggedOrphans().releaseOrphans(this);
-    if (phase == Phase.READY) {
-      changePhase(Phase.STARTED);
-      setup.startCommand();
-      commandStarted.complete(true);
+    if (lifecycle.getPhase() == Phase.READY) {
+      lifecycle.startCommand();
       supervisor.getLoop().scheduleAction(STOP_PREPARATION_DELAY.toNanos(), this::prepareStop);
     } else {
       thawOrDiscard();
@@ -448,7 +378,7 @@ final class LinuxSandbox implements Sandbox {
     recordInterruption();
     delays.endStop();
     if (discards.tryDiscardAtThaw() || !canThaw) {
-      killProcesses(/* stopped= */ true);
+      lifecycle.killProcesses(/* stopped= */ true);
       return;
     }
     pendingThawCount++;
@@ -469,7 +399,7 @@ final class LinuxSandbox implements Sandbox {
   /** A stop for a held call counts as a thaw, since the release of that call can wait for one. */
   private void reportThaw() {
     boolean isThawed = !needsThaw || stopRequest.filter(heldCallStop::ownsRequest).isPresent();
-    if (isThawed && pendingThawCount == 0 && !killRequested) {
+    if (isThawed && pendingThawCount == 0 && !lifecycle.isKillRequested()) {
       thawListener.ifPresent(Runnable::run);
       thawListener = Optional.empty();
     }
@@ -481,39 +411,10 @@ final class LinuxSandbox implements Sandbox {
         .getLoop()
         .submitAction(
             () -> {
-              if (phase == Phase.STARTED && discards.tryBeginDiscard()) {
-                killProcesses();
+              if (lifecycle.getPhase() == Phase.STARTED && discards.tryBeginDiscard()) {
+                lifecycle.killProcesses();
               }
             });
-  }
-
-  /** Records that the worker has not run for {@code length}, until now. */
-  void recordStall(Duration length) {
-    if (isExecuting()) {
-      delays.recordStall(length);
-      time.recordStall(length);
-      if (outputFiles.log().wasFullSince(System.nanoTime() - length.toNanos())) {
-        delays.recordBlockage("it may have waited to write its log", System.nanoTime());
-      }
-      judgeStalls();
-    }
-  }
-
-  private void judgeStalls() {
-    recordBlockages();
-    discards.discardIfDue();
-  }
-
-  /** The command can give up a call at any time after the stall has begun. Thread-safe. */
-  private void recordBlockages() {
-    abandonedCallNanos.ifPresent(
-        nanos -> delays.recordBlockage("it gave up waiting for a call of the task API", nanos));
-    time.findLastCancellationNanos()
-        .ifPresent(
-            nanos ->
-                delays.recordBlockage("a signal ended a system call that waited for it", nanos));
-    time.findStalledCallNanos()
-        .ifPresent(nanos -> delays.recordBlockage("one of its system calls waited for it", nanos));
   }
 
   /** Thread-safe. */
@@ -522,13 +423,25 @@ final class LinuxSandbox implements Sandbox {
     supervisor.getLoop().submitAction(discards::discardIfDue);
   }
 
+  /** Records that the worker has not run for {@code length}, until now. */
+  void recordStall(Duration length) {
+    if (isExecuting()) {
+      stalls.recordStall(length);
+      discards.discardIfDue();
+    }
+  }
+
+  SandboxLifecycle getLifecycle() {
+    return lifecycle;
+  }
+
   private void recordInterruption() {
     freezer
         .findInterruption()
         .ifPresent(cause -> recordLeak(new Disturbance(cause, /* affectsSuccess= */ true)));
   }
 
-  private TaskFreezer getFreezer() {
+  TaskFreezer getFreezer() {
     return freezer;
   }
 
@@ -549,12 +462,13 @@ final class LinuxSandbox implements Sandbox {
   }
 
   boolean isExecuting() {
-    return phase == Phase.STARTED && !needsThaw;
+    return lifecycle.getPhase() == Phase.STARTED && !needsThaw;
   }
 
   /** Virtual time does not cover an untagged orphan, and any sandbox that is older can own it. */
   void recordStoppedOrphans(List<Integer> untaggedOrphanPids) {
-    if (phase == Phase.STARTED && !foreignOrphanPids.containsAll(untaggedOrphanPids)) {
+    if (lifecycle.getPhase() == Phase.STARTED
+        && !foreignOrphanPids.containsAll(untaggedOrphanPids)) {
       recordLeak(
           new Disturbance(
               "it may own a stopped process that has overwritten its RLIMIT_LOCKS",
@@ -563,18 +477,8 @@ final class LinuxSandbox implements Sandbox {
   }
 
   boolean isStartedAndStopped() {
-    return phase == Phase.STARTED && stopRequest.filter(StopRequest::isConfirmed).isPresent();
-  }
-
-  /** Lets the parent thread adapt to what the shell has become, once that cannot change. */
-  void protectStopFromWorkerDeath() {
-    supervisor
-        .getLoop()
-        .submitAction(
-            () ->
-                processes
-                    .filter(current -> current.main().isPresent())
-                    .ifPresent(current -> current.parent().spareSessionLeader()));
+    return lifecycle.getPhase() == Phase.STARTED
+        && stopRequest.filter(StopRequest::isConfirmed).isPresent();
   }
 
   /** Returns whether a stop has been requested and not yet undone. Thread-safe. */
@@ -604,7 +508,7 @@ final class LinuxSandbox implements Sandbox {
                 return;
               }
               if (exit.isPresent()) {
-                killRemainingProcesses(exit.get());
+                lifecycle.killRemainingProcesses(exit.get());
               } else {
                 cancelStop();
                 executeIfPermitted();
@@ -612,84 +516,25 @@ final class LinuxSandbox implements Sandbox {
             });
   }
 
+  /** Thread-safe. */
+  List<Integer> listRootPids() {
+    return lifecycle.listRootPids();
+  }
+
   List<Integer> listPids(ProcessTable table) {
     return table.listTrees(listRootPids());
   }
 
-  /** Lists the processes whose parent is not part of the task. Thread-safe. */
-  List<Integer> listRootPids() {
-    try {
-      return listRootPids(new ReadBuffer());
-    } catch (IOException e) {
-      if (processes.isEmpty()) {
-        return List.of();
-      }
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private List<Integer> listRootPids(ReadBuffer buffer) throws IOException {
-    Optional<Processes> current = processes;
-    List<Integer> pids = new ArrayList<>();
-    if (current.isPresent()) {
-      current.get().main().map(ChildProcess::getPid).ifPresent(pids::add);
-      pids.addAll(current.get().scope().listOrphans(buffer));
-    }
-    return pids;
-  }
-
-  private void finishSetup() throws IOException {
-    SandboxSetup.Result result;
-    ProcessScope scope;
-    try {
-      result = setup.waitForResult();
-      scope = createScope(result);
-    } catch (IOException e) {
-      beginExit();
-      finishExit(
-          createSubreaperScope(),
-          killRequested
-              ? killedExit
-              : new SandboxExit.SetupFailed("Sandbox setup failed: " + e.getMessage()));
-      return;
-    }
-    ChildProcess main = result.main();
-    processes =
-        Optional.of(new Processes(Optional.of(main), result.init(), result.parent(), scope));
-    changePhase(Phase.READY);
-    supervisor.getLoop().watchExit(main, () -> handleMainExit(main));
-    if (killRequested) {
-      killProcesses();
-    } else {
-      main.trySetPolicy(policy);
-      executeIfPermitted();
-    }
-  }
-
-  /** Kills and reaps the processes of {@code result} if it fails. */
-  private ProcessScope createScope(SandboxSetup.Result result) throws IOException {
-    try {
-      return result.init().isPresent()
-          ? new NamespaceScope(supervisor, result.init().get(), tag)
-          : createSubreaperScope();
-    } catch (IOException e) {
-      result.killAndReap();
-      throw e;
-    }
-  }
-
-  private ProcessScope createSubreaperScope() {
-    return new SubreaperScope(supervisor, orphanTag -> orphanTag == tag);
-  }
-
   private void prepareStop() {
-    if (phase == Phase.STARTED && !needsThaw) {
+    if (lifecycle.getPhase() == Phase.STARTED && !needsThaw) {
       freezer.prepareStop();
     }
   }
 
   private void beginStop(StopListener listener, boolean acceptsBlockedCalls) {
-    if (killRequested || phase == Phase.EXITING || phase == Phase.EXITED) {
+    if (lifecycle.isKillRequested()
+        || lifecycle.getPhase() == Phase.EXITING
+        || lifecycle.getPhase() == Phase.EXITED) {
       return;
     }
     cancelStop();
@@ -697,7 +542,7 @@ final class LinuxSandbox implements Sandbox {
     stopRequest = Optional.of(request);
     examination = Optional.empty();
     needsThaw = true;
-    if (phase == Phase.STARTED) {
+    if (lifecycle.getPhase() == Phase.STARTED) {
       request.stopProcesses();
     } else {
       // The start pipe holds the command.
@@ -705,126 +550,30 @@ final class LinuxSandbox implements Sandbox {
     }
   }
 
-  private void cancelStop() {
+  void cancelStop() {
     stopRequest.ifPresent(StopRequest::cancelRequest);
     stopRequest = Optional.empty();
   }
 
-  private void abortStart(SandboxExit exit) throws IOException {
-    killedExit = exit;
-    killProcesses();
-  }
-
-  private void killProcesses() throws IOException {
-    killProcesses(isStartedAndStopped());
-  }
-
-  private void killProcesses(boolean stopped) throws IOException {
-    killRequested = true;
-    cancelStop();
-    if (phase == Phase.SETTING_UP) {
-      setup.abortSetup();
-    }
-    if (processes.isEmpty()) {
-      return;
-    }
-    Optional<ChildProcess> main = processes.get().main();
-    if (main.isPresent()) {
-      beginExit();
-      processes.get().scope().killProcesses(main.get(), stopped);
-      freezer.stopTracing();
-    } else {
-      killRemainingProcesses(killedExit);
-    }
-  }
-
-  private void beginExit() {
-    changePhase(Phase.EXITING);
+  /** The processes are about to be killed, so a confirmed stop needs no further report. */
+  void cancelStopForExit() {
     if (stopRequest.filter(StopRequest::isConfirmed).isPresent()) {
       stopListener = Optional.empty();
     }
     cancelStop();
   }
 
+  /** Records what the last stops have left open, once all processes are gone. */
+  void finishStops() {
+    recordInterruption();
+    heldCallStop.setCallHeld(false);
+  }
+
   /** The exit is reported only after the log has been written, for which no freeze may wait. */
-  private void confirmStopAfterExit() {
-    if (phase == Phase.EXITED && !killRequested && !killedByWatchdog) {
+  void confirmStopAfterExit() {
+    if (lifecycle.getPhase() == Phase.EXITED && !lifecycle.isKillRequested()) {
       stopListener.ifPresent(StopListener::onStopped);
       stopListener = Optional.empty();
     }
-  }
-
-  private void handleMainExit(ChildProcess main) throws IOException {
-    supervisor.detectStall();
-    Processes current = processes.orElseThrow();
-    processes =
-        Optional.of(
-            new Processes(Optional.empty(), current.init(), current.parent(), current.scope()));
-    WaitStatus status = main.reap();
-    if (killRequested) {
-      // Even if the shell has succeeded, the kill may have interrupted a background process.
-      killRemainingProcesses(killedExit);
-    } else if (status.isSignaled()) {
-      killRemainingProcesses(new SandboxExit.Signaled(status.getSignal()));
-    } else {
-      awaitBackgroundProcesses(new SandboxExit.Exited(status.getExitCode()));
-    }
-  }
-
-  private void awaitBackgroundProcesses(SandboxExit.Exited exit) throws IOException {
-    if (listRootPids(supervisor.getBuffer()).isEmpty()) {
-      killRemainingProcesses(exit);
-    } else {
-      backgroundMonitor = Optional.of(new BackgroundMonitor(this, outputFiles, exit));
-      backgroundMonitor.get().start();
-    }
-  }
-
-  private void killRemainingProcesses(SandboxExit exit) throws IOException {
-    Processes current = processes.orElseThrow();
-    beginExit();
-    backgroundMonitor.ifPresent(BackgroundMonitor::close);
-    processes = Optional.empty();
-    current
-        .scope()
-        .killRemainingProcesses(
-            () -> {
-              current.parent().close();
-              finishExit(current.scope(), exit);
-            });
-    freezer.stopTracing();
-  }
-
-  private void finishExit(ProcessScope scope, SandboxExit exit) throws IOException {
-    changePhase(Phase.EXITED);
-    exited.complete(true);
-    try (setup;
-        scope;
-        freezer) {
-      supervisor.getWatchdog().disarmSandbox(tag);
-    } catch (IOException e) {
-      LOGGER.warn("Cannot release the resources of a sandbox", e);
-    }
-    // The wait status proves nothing: a shell can outlive a killed child and exit with any code.
-    killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
-    supervisor.getTags().releaseTag(tag);
-    supervisor.removeSandbox(this);
-    recordInterruption();
-    heldCallStop.setCallHeld(false);
-    confirmStopAfterExit();
-    outputFiles
-        .log()
-        .completeLog(
-            exit,
-            completed ->
-                exitListener.accept(
-                    killedByWatchdog ? new SandboxExit.KilledByWatchdog() : completed));
-  }
-
-  private void changePhase(Phase nextPhase) {
-    if (LOGGER.isDebugEnabled() && nextPhase != phase) {
-      LOGGER.debug("sandbox phase changes from {} to {}", phase, nextPhase);
-    }
-    phase = nextPhase;
   }
 }

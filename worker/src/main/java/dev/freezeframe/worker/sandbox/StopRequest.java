@@ -150,7 +150,7 @@ final class StopRequest implements TaskFreezer.Listener {
     if (!confirmed) {
       confirmed = true;
       listener.onStopped();
-      sandbox.protectStopFromWorkerDeath();
+      sandbox.getLifecycle().protectStopFromWorkerDeath();
     }
   }
 

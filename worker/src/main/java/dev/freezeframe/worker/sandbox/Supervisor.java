@@ -102,7 +102,7 @@ final class Supervisor implements AutoCloseable {
       stopDetector.wasStoppedSinceLastCall();
     }
     sandboxes.add(sandbox);
-    sandbox.watchSetup();
+    sandbox.getLifecycle().watchSetup();
     scheduleOrphanReaping();
     scheduleStallCheck();
     if (closing) {
