@@ -47,9 +47,9 @@ class ThreadedTaskIT {
         def wait_for_events():
             events = ctypes.create_string_buffer(16)
             while True: failures.append(ctypes.CDLL(None).epoll_wait(epoll.fileno(), events, 1, -1))
+        threading.Thread(target=wait_for_events, daemon=True).start()
         append_line("ready", "")
         wait_for_gate("end")
-        threading.Thread(target=wait_for_events, daemon=True).start()
         for _ in range(500):
             pid = os.posix_spawn("/bin/true", ["true"], {})
             while os.waitpid(pid, os.WNOHANG)[0] == 0: os.stat(".")
