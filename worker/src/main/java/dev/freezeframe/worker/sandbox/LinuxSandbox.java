@@ -571,7 +571,7 @@ final class LinuxSandbox implements Sandbox {
 
   /** The exit is reported only after the log has been written, for which no freeze may wait. */
   void confirmStopAfterExit() {
-    if (lifecycle.getPhase() == Phase.EXITED && !lifecycle.isKillRequested()) {
+    if (lifecycle.hasExitedByItself()) {
       stopListener.ifPresent(StopListener::onStopped);
       stopListener = Optional.empty();
     }

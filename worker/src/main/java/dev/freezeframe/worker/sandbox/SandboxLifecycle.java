@@ -69,6 +69,7 @@ final class SandboxLifecycle {
   private SandboxExit killedExit = new SandboxExit.Signaled(Signal.KILL.getNumber());
 
   private boolean killRequested;
+  private boolean killedByWatchdog;
 
   SandboxLifecycle(
       LinuxSandbox sandbox,
@@ -94,6 +95,14 @@ final class SandboxLifecycle {
 
   boolean isKillRequested() {
     return killRequested;
+  }
+
+  /**
+   * Returns whether all processes are gone, and neither the worker nor its watchdog has killed
+   * them.
+   */
+  boolean hasExitedByItself() {
+    return phase == Phase.EXITED && !killRequested && !killedByWatchdog;
   }
 
   /** Thread-safe. */
@@ -294,13 +303,11 @@ final class SandboxLifecycle {
       LOGGER.warn("Cannot release the resources of a sandbox", e);
     }
     // The wait status proves nothing: a shell can outlive a killed child and exit with any code.
-    boolean killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
+    killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
     supervisor.getTags().releaseTag(tag);
     supervisor.removeSandbox(sandbox);
     sandbox.finishStops();
-    if (!killedByWatchdog) {
-      sandbox.confirmStopAfterExit();
-    }
+    sandbox.confirmStopAfterExit();
     outputFiles
         .log()
         .completeLog(
