@@ -65,7 +65,7 @@ stops the task. The fault checker no longer accepts a confirmed stop as the reas
 
 All are from a 32-core VM with a load of 50 to 160, so they are rough.
 
-**The aim of at most 10% for `make -j` after a stop is missed**: it [costs](../docs/internals/virtual-time.md#costs) 40 to 50% with compiles of 70 ms. An attempt to
+With every `stat` trapped, `make -j` after a stop cost 40 to 50% with compiles of 70 ms, where the aim was 10%. An attempt to
 save the ptrace stops looked each path up in the kernel's cache, and let the `stat` of an old or missing file continue. 93% of the calls
 did. These are medians of four alternating builds:
 
@@ -106,3 +106,38 @@ Why the starved run repeated its tasks was not recorded.
 
 Virtual time at first completed the shortened call of a main thread beside other threads, and reran the task only if its tracer saw an ignored signal. `CompletedCallIT` then kept
 another thread's short write in one of three full test runs. The path that the tracer missed was not found. Such a call disturbs the attempt again, as in 817b4cac.
+
+## `stat` inside the process
+
+The first `stat` from a site of the form `mov eax, N; syscall` now redirects that site to a routine in the vDSO. It handles the times that precede or follow all
+stops, and repeats any other call as a trapped one. Patching sites had been rejected as incomplete, which does not matter for a fast path. The jump cannot be
+written atomically, so only a process with one thread is patched. These are medians of 11 builds that alternate with a task that was never stopped, on 8 cores of the busy VM:
+
+| After a stop, relative to never stopped | Trapped | In the process, two series |
+| --- | --- | --- |
+| `stat` of an old file | 45 | 1.4 (one series) |
+| `make -j8`, 81 C files of about 60 ms | 1.92 | 1.20, 1.34 |
+| `make -j8`, 16 C++ files of about 600 ms | Not measured | 1.11, 1.08 |
+| Starting `/bin/true` | 1.67 | 1.62, 1.95 |
+
+So the aim is met only for compiles of over half a second. A tiny one still has about 30 traps: `execve`, `rt_sigaction`, and the first `stat` from each site in
+each program. Of the worker's 5 ms of CPU time for them, 28% are wake-ups, 20% the patches and 13% the execs. Only a vDSO that an exec inherits would remove them.
+
+## Repeated stops
+
+With 270 tasks that were paused every 300 ms, the search for timers and peers was 42% of the tracers' CPU time, although it never found anything. Keeping procfs
+files open would have cost 4 KiB and a descriptor each. Instead the filter reports the five calls that create a timer or a socket, and a stop skips the search
+if none came and the processes are the same. Its share fell to 12%. A sandbox test of 375 tasks took 3.3, 3.4 and 3.1 ms of CPU time per task and cycle before, and
+2.5, 1.9 and 2.4 ms after, in alternation. The search follows the acknowledgement, so the stop itself is no faster: medians of 52, 50 and 53 ms against 78, 50 and 76 ms, on a noisy machine.
+
+The benchmarks' thaw delay had grown to 650 ms, which was taken for the cost of the thaw. A sleep now continues after the thaw, so a task's next heartbeat can follow
+several more freezes. The figure now excludes those.
+
+## What stays open
+
+| Known issue | Why |
+| --- | --- |
+| `pause-redirects-call-on-replaced-descriptor`, `pause-reruns-reader-of-duplicated-descriptor` | The kernel does not show which file a blocked call holds, and the `dup2` can precede any filter. A heuristic can only trade one of the two against the other. |
+| `running-thread-notices-traced-thread` | The kernel queues an ignored signal for any traced thread. Stopping all threads for each trapped call would close it, at the price of a stop per timed wait. |
+| `pause-expires-alarm-of-vfork-parent` | Only the parent's own threads can disarm its timers, and it cannot run before its child has executed. |
+| `pause-reruns-untraceable-task` | Every step of virtual time needs ptrace. |

@@ -48,18 +48,31 @@ public final class HeartbeatCheck {
                     timeMs - window.frozenTimeMs(),
                     windowIndex,
                     window.resumeTimeMs() - timeMs));
-      } else if (heartbeatIndex > 0 && timeMs - window.resumeTimeMs() > getThawDelayMs(window)) {
+      } else if (heartbeatIndex > 0) {
         slowestThaws.merge(
             window,
-            new Thaw(taskId, timeMs - window.resumeTimeMs()),
+            new Thaw(taskId, measureUnfrozenMs(windowIndex, timeMs)),
             BinaryOperator.maxBy(Comparator.comparingLong(Thaw::delayMs)));
       }
     }
     return violations;
   }
 
+  /** A frozen task's sleep stands still, so its next heartbeat can follow further freezes. */
+  private long measureUnfrozenMs(int windowIndex, long endMs) {
+    long delayMs = endMs - windows.get(windowIndex).resumeTimeMs();
+    for (FreezeWindow later : windows.subList(windowIndex + 1, windows.size())) {
+      if (later.frozenTimeMs() >= endMs) {
+        break;
+      }
+      delayMs -= Math.min(later.resumeTimeMs(), endMs) - later.frozenTimeMs();
+    }
+    return Math.max(delayMs, 0);
+  }
+
   /**
    * Returns the time from the resume until the last of the frozen tasks wrote a heartbeat again.
+   * That includes the rest of its interval, and excludes later freezes.
    */
   public long getThawDelayMs(FreezeWindow window) {
     return findSlowestThaw(window).map(Thaw::delayMs).orElse(0L);

@@ -39,4 +39,11 @@ class HeartbeatCheckTest {
     assertThat(check.findSlowestThaw(FIRST)).contains(new HeartbeatCheck.Thaw("slow", 40));
     assertThat(check.getThawDelayMs(SECOND)).isEqualTo(7);
   }
+
+  @Test
+  void thawDelayExcludesLaterFreezes() {
+    assertThat(check.findViolations("task", List.of(900L, 2_310L))).isEmpty();
+
+    assertThat(check.getThawDelayMs(FIRST)).isEqualTo(710);
+  }
 }
