@@ -55,6 +55,10 @@ At a load of 90, the fault tests saw reruns that no fault explained, because any
 | Subtract the machine's CPU pressure | It is always high under load, so a suspended worker would go unnoticed there. |
 | Count a stall only if the kernel has stopped the worker | Chosen. A stop wakes a thread that otherwise sleeps forever. The watchdog bounds every other delay by the lease. |
 
+Under a load of 300 the fault test still reran tasks, whose stop for a held call had ended before a starved thread could trap. A stop in which every such thread is runnable
+no longer counts. A stop of a blocked `execve` also hung now and then. The first guess was a race in its test. In fact the fallback's SIGSTOP woke the thread, which then looked
+as if it had left the call, and the seize blocked.
+
 ## Tests that changed
 
 A task's own clock no longer shows a stop, so the kernel stamps the heartbeats of the fault tests and benchmarks (`WitnessClockTest`). The tests
@@ -132,6 +136,12 @@ if none came and the processes are the same. Its share fell to 12%. A sandbox te
 
 The benchmarks' thaw delay had grown to 650 ms, which was taken for the cost of the thaw. A sleep now continues after the thaw, so a task's next heartbeat can follow
 several more freezes. The figure now excludes those.
+
+## Other test suites
+
+The suites of libuv, Trio, Twisted and Tornado ran on a real worker as an ordinary user, through five freezes of a minute and then without. All kept attempt 1, and the
+first three had the same counts of failures. Tornado failed 3 of 1,306 tests with the freezes: two with timeouts of 0.2 s or less, and one that compares two durations.
+Builds shared its cores then. A repetition alone, in a sandbox with the same freezes, passed all of them.
 
 ## What stays open
 
