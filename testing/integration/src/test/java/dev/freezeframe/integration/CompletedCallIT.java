@@ -331,7 +331,6 @@ class CompletedCallIT {
         exec 3<first 4<second
         head -c 1 <&3 >/dev/null; echo >>$PROBE/blocked; wait_for_gate resumed
         head -c 1 <&4 >/dev/null
-        until grep -q pipe_write /proc/$writer/wchan; do sleep 0.01; done
         for index in $(seq 20000); do kill -WINCH $writer; done
         cat <&3 >/dev/null & cat <&4 >/dev/null; wait
         """;

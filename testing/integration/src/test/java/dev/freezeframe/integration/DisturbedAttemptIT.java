@@ -373,7 +373,8 @@ class DisturbedAttemptIT {
     assertThat(run.readArtifact("result")).isEqualTo("complete\n");
     assertThat(formatRows(reruns, "task", "count")).containsExactly("test " + rerunCount);
     assertThat(reruns.path(0).path("reason").asText())
-        .matches("stopped for .* s, and python3 \\(PID \\d+\\) .*");
+        .matches(
+            "stopped for .* s, and python3 \\(PID \\d+\\) was in recvmsg, which a stop interrupts");
     assertThat(probe.listStartedAttempts("test")).hasSize(rerunCount + 1);
   }
 }

@@ -258,10 +258,6 @@ public final class Tracee {
                 && !table.readText(thread.pid(), "task/" + threadId + "/children").isBlank()));
   }
 
-  private boolean hasOtherThreads() {
-    return thread.readStatus(context.table()).getNumber("Threads") > 1;
-  }
-
   /** Lets a held thread continue after the thaw with the number {@code thawCount}. */
   void resume(long thawCount) {
     if (state instanceof Interrupting) {
@@ -288,8 +284,8 @@ public final class Tracee {
       }
       detach();
     } else if (signal != 0 || resumedThawCount != thawCount) {
-      if (signal != 0 && signal != Signal.PIPE.getNumber() && hasOtherThreads()) {
-        // The process gets ignored signals, of which the kernel can have diverted one.
+      if (signal != 0 && signal != Signal.PIPE.getNumber() && threadId != thread.pid()) {
+        // The kernel can have diverted another ignored signal, to a thread that may have exited.
         reportInterruption(call.get().callName());
       }
       resumedThawCount = thawCount;
