@@ -90,9 +90,9 @@ public final class ProcessMemory {
     }
   }
 
-  /** Returns whether the two processes are known to have one address space, as after a vfork. */
-  public static boolean isShared(int firstPid, int secondPid) {
+  /** Returns false if the two processes are known not to share memory, as they do after a vfork. */
+  public static boolean mayBeShared(int firstPid, int secondPid) {
     int kcmpVm = 1;
-    return SystemCall.KCMP.tryInvokeFast(firstPid, secondPid, kcmpVm, 0, 0) == 0;
+    return SystemCall.KCMP.tryInvokeFast(firstPid, secondPid, kcmpVm, 0, 0) <= 0;
   }
 }

@@ -24,6 +24,8 @@ public final class SeccompFilter {
    */
   public static final long BYPASS_COOKIE = 0x46524f5a_00000000L;
 
+  private static final long SITE_MARKER_PREFIX = 0x53544154_00000000L;
+
   /** {@code AUDIT_ARCH_X86_64} or {@code AUDIT_ARCH_AARCH64}. */
   static final int NATIVE_ARCHITECTURE = SystemCall.isX86() ? 0xC000003E : 0xC00000B7;
 
@@ -37,6 +39,8 @@ public final class SeccompFilter {
   private static final int BITWISE_AND = 0x54;
   private static final int ALL_BITS = -1;
   private static final int JUMP_IF_EQUAL = 0x15;
+  private static final int COPY_TO_INDEX = 0x07;
+  private static final int JUMP_IF_EQUAL_TO_INDEX = 0x1d;
   private static final int JUMP_IF_GREATER = 0x25;
   private static final int RETURN = 0x06;
   private static final int ACTION_ERRNO = 0x50000;
@@ -52,11 +56,18 @@ public final class SeccompFilter {
    * @param mask the bits of that argument that are compared
    * @param pointerIndex unless it is negative, the index of an argument that must not be null
    * @param errno unless it is 0, the call is not reported, but fails with this error
+   * @param acceptsSiteMarker whether a call with {@link #createSiteMarker} is allowed at once
    */
   public record Rule(
-      int number, int argumentIndex, List<Integer> values, int mask, int pointerIndex, int errno) {
+      int number,
+      int argumentIndex,
+      List<Integer> values,
+      int mask,
+      int pointerIndex,
+      int errno,
+      boolean acceptsSiteMarker) {
     public Rule(int number, int argumentIndex, List<Integer> values, int mask) {
-      this(number, argumentIndex, values, mask, -1, 0);
+      this(number, argumentIndex, values, mask, -1, 0, false);
     }
 
     public Rule(int number, int argumentIndex, List<Integer> values) {
@@ -64,11 +75,16 @@ public final class SeccompFilter {
     }
 
     public Rule withPointer(int index) {
-      return new Rule(number, argumentIndex, values, mask, index, errno);
+      return new Rule(number, argumentIndex, values, mask, index, errno, acceptsSiteMarker);
     }
 
     public Rule withRefusal(int refusalErrno) {
-      return new Rule(number, argumentIndex, values, mask, pointerIndex, refusalErrno);
+      return new Rule(
+          number, argumentIndex, values, mask, pointerIndex, refusalErrno, acceptsSiteMarker);
+    }
+
+    public Rule withSiteMarker() {
+      return new Rule(number, argumentIndex, values, mask, pointerIndex, errno, true);
     }
   }
 
@@ -117,6 +133,14 @@ public final class SeccompFilter {
     return code.clone();
   }
 
+  /**
+   * Returns a sixth argument that is valid only for the {@code syscall} instruction which ends at
+   * {@code endAddress}. A signal handler inherits that register, and passes it to other calls.
+   */
+  public static long createSiteMarker(long endAddress) {
+    return SITE_MARKER_PREFIX | Integer.toUnsignedLong((int) endAddress);
+  }
+
   /** Returns the number that a system call has on this machine. */
   public static int selectNumber(int x86Number, int aarch64Number) {
     return SystemCall.isX86() ? x86Number : aarch64Number;
@@ -145,6 +169,18 @@ public final class SeccompFilter {
       body.add(NOTIFY);
     } else {
       body.add(encodeInstruction(RETURN, 0, 0, ACTION_ERRNO | rule.errno()));
+    }
+    if (rule.acceptsSiteMarker()) {
+      body.addAll(
+          0,
+          List.of(
+              loadArgumentWord(5, /* upperHalf= */ true),
+              encodeInstruction(JUMP_IF_EQUAL, 0, 5, (int) (SITE_MARKER_PREFIX >>> Integer.SIZE)),
+              encodeInstruction(LOAD_WORD, 0, 0, INSTRUCTION_POINTER_OFFSET),
+              encodeInstruction(COPY_TO_INDEX, 0, 0, 0),
+              loadArgumentWord(5, /* upperHalf= */ false),
+              encodeInstruction(JUMP_IF_EQUAL_TO_INDEX, 0, 1, 0),
+              ALLOW));
     }
     if (rule.pointerIndex() >= 0) {
       body.addAll(

@@ -14,9 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * first call from each is trapped. A site that cannot be patched stays trapped. Thread-safe.
  */
 final class StatSites {
-  /** Marks a call that the stub converts, but that the task's observer has to see. */
-  private static final long OBSERVED_COOKIE = 0x53544154_00000000L;
-
   /** The length of {@code mov eax, NUMBER; syscall}. */
   private static final int SITE_BYTES = 7;
 
@@ -28,18 +25,14 @@ final class StatSites {
 
   private final VdsoImage image;
   private final Set<Site> visitedSites = ConcurrentHashMap.newKeySet();
-  private volatile long cookie = SeccompFilter.BYPASS_COOKIE;
 
   StatSites(VdsoImage image) {
     this.image = image;
   }
 
-  void recordObserver() {
-    cookie = OBSERVED_COOKIE;
-  }
-
+  /** Such a call is reported only to the task's observer. */
   static boolean isConvertedByStub(SeccompCall call) {
-    return call.getArgument(5) == OBSERVED_COOKIE;
+    return call.getArgument(5) == SeccompFilter.createSiteMarker(call.getInstructionPointer());
   }
 
   /** {@code thread} is held behind the {@code syscall} instruction of {@code call}. */
@@ -82,10 +75,11 @@ final class StatSites {
     }
     if (position == StatStub.TRAMPOLINE_POSITION) {
       thread.writeWords(
-          stubAddress + StatStub.COOKIE_POSITION, StatStub.createRoutineWords(cookie));
+          stubAddress + StatStub.CONVERT_STAT_POSITION, StatStub.createRoutineWords());
     }
     thread.writeWords(
-        stubAddress + position, StatStub.createTrampolineWords(kind, position, returnPosition));
+        stubAddress + position,
+        StatStub.createTrampolineWords(kind, stubAddress, position, returnPosition));
     // The syscall instruction stays, for any jump to it.
     long distance = position - (returnPosition - SITE_BYTES + JUMP_BYTES);
     thread.writeWords(
@@ -109,6 +103,6 @@ final class StatSites {
   private static boolean isOnlyUserOfMemory(int threadId) throws IOException {
     ThreadStatus status = TaskAccess.readStatus(threadId);
     return status.getNumber("Threads") == 1
-        && !ProcessMemory.isShared(threadId, status.getNumber("PPid"));
+        && !ProcessMemory.mayBeShared(threadId, status.getNumber("PPid"));
   }
 }

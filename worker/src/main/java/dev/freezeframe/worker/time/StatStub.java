@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.time;
 
+import dev.freezeframe.worker.linux.SeccompFilter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -12,10 +13,9 @@ import java.util.HexFormat;
  */
 final class StatStub {
   /** The {@link FileTimes.Bounds} precede it. */
-  static final int COOKIE_POSITION = 0x20;
+  static final int CONVERT_STAT_POSITION = 0x20;
 
-  static final int CONVERT_STAT_POSITION = 0x28;
-  static final int CONVERT_STATX_POSITION = 0x38;
+  static final int CONVERT_STATX_POSITION = 0x35;
 
   /** The first of the trampolines, of which each call site has its own. */
   static final int TRAMPOLINE_POSITION = 0xb8;
@@ -23,23 +23,24 @@ final class StatStub {
   static final int TRAMPOLINE_BYTES = 0x30;
 
   // The operands in a trampoline.
-  private static final int COOKIE_OPERAND = 0x09;
-  private static final int FIRST_NUMBER_OPERAND = 0x0e;
-  private static final int BUFFER_INSTRUCTION = 0x16;
-  private static final int ROUTINE_OPERAND = 0x1a;
-  private static final int SECOND_NUMBER_OPERAND = 0x21;
+  private static final int MARKER_OPERAND = 0x09;
+  private static final int FIRST_NUMBER_OPERAND = 0x12;
+  private static final int FIRST_CALL_END = 0x18;
+  private static final int BUFFER_INSTRUCTION = 0x1a;
+  private static final int ROUTINE_OPERAND = 0x1e;
+  private static final int SECOND_NUMBER_OPERAND = 0x25;
   private static final int RETURN_OPERAND = 0x2c;
 
   private static final String CODE =
       """
       0000000000000000000000000000000000000000000000000000000000000000
-      000000000000000085c0757b4883c1486a20488b4110eb0e85c0756b4883c140
-      6a30488b4130415b525756488d35aeffffffff36483b46087c0a488b4120483b
-      46107c444a8b0419483b46087c29483b46107c34483b46187d2ebf00ca9a3b48
-      f7e74a03441908482b042448f7f74a8904194a895419084183eb1079c758482b
-      065e5f5a48f7d8c35883c801ebf3cccccccccccccccccccc4883c48041514c8b
-      0d5bffffffb8000000000f0541594889d1e852ffffff7307b8000000000f0548
-      83ec80e900000000
+      9c85c00f85800000004883c1486a20488b4110eb0f9c85c0756f4883c1406a30
+      488b4130415b525756488d35b0ffffffff36483b46087c0a488b4120483b4610
+      7c4b4a8b0419483b46087c29483b46107c3b483b46187d35bf00ca9a3b48f7e7
+      4a03441908482b042448f7f74a8904194a895419084183eb1079c758482b065e
+      5f5a4889c19dc2800031c9ebf85883c801ebeccccccccccc488d642480415149
+      b90000000000000000b8000000000f0541594889d1e846ffffffe307b8000000
+      000f05e900000000
       """;
 
   private StatStub() {}
@@ -48,15 +49,16 @@ final class StatStub {
     return HexFormat.of().parseHex(CODE.replace("\n", ""));
   }
 
-  /** Returns the words from {@link #COOKIE_POSITION} to the first trampoline. */
-  static long[] createRoutineWords(long cookie) {
-    return toWords(copyCode(COOKIE_POSITION, TRAMPOLINE_POSITION).putLong(0, cookie));
+  /** Returns the words from {@link #CONVERT_STAT_POSITION} to the first trampoline. */
+  static long[] createRoutineWords() {
+    return toWords(copyCode(CONVERT_STAT_POSITION, TRAMPOLINE_POSITION));
   }
 
   /**
    * Returns a trampoline for {@code position}, which ends with a jump to {@code returnPosition}.
    */
-  static long[] createTrampolineWords(TimeCall kind, int position, long returnPosition) {
+  static long[] createTrampolineWords(
+      TimeCall kind, long stubAddress, int position, long returnPosition) {
     ByteBuffer code = copyCode(TRAMPOLINE_POSITION, TRAMPOLINE_POSITION + TRAMPOLINE_BYTES);
     code.putInt(FIRST_NUMBER_OPERAND, kind.getNumber());
     code.putInt(SECOND_NUMBER_OPERAND, kind.getNumber());
@@ -68,7 +70,8 @@ final class StatStub {
           default -> throw new IllegalArgumentException(kind + " returns no file times");
         };
     code.put(BUFFER_INSTRUCTION, HexFormat.of().parseHex(bufferInstruction));
-    putDistance(code, COOKIE_OPERAND, COOKIE_POSITION - position);
+    code.putLong(
+        MARKER_OPERAND, SeccompFilter.createSiteMarker(stubAddress + position + FIRST_CALL_END));
     putDistance(
         code,
         ROUTINE_OPERAND,

@@ -83,7 +83,9 @@ final class Suspension implements AutoCloseable {
       if (processes.suspendProcess(target, offsetNanos)) {
         clock.stop();
       }
-      hasFinding |= processes.hasAnyTimer(target.process().pid());
+      hasFinding |=
+          processes.hasAnyTimer(target.process().pid())
+              || !TaskProcesses.areAllThreadsHeld(target.process());
     } catch (IOException e) {
       hasFinding = true;
       leaks.reportFailure(target.thread().getThreadId(), e);

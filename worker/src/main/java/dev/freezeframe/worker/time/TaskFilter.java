@@ -125,7 +125,6 @@ final class TaskFilter {
 
   /** The handler of {@code handlerFilter} sees its own calls first, and no others. */
   SeccompListener.Interceptor shareListener(SeccompFilter handlerFilter) {
-    calls.recordObserver();
     return new Interceptor() {
       @Override
       public boolean isOwnCall(SeccompListener listener) {

@@ -97,6 +97,12 @@ final class TaskProcesses {
     }
   }
 
+  /** The call of a thread that is not held can create a timer after the filter has counted it. */
+  static boolean areAllThreadsHeld(StoppedProcess process) throws IOException {
+    return TaskAccess.readStatus(selectThreadId(process)).getNumber("Threads")
+        == process.heldThreadIds().size();
+  }
+
   boolean hasAnyTimer(int pid) {
     ProcessTimers timers = timersByPid.get(pid);
     return timers != null && timers.hasAnyTimer();

@@ -156,6 +156,7 @@ enum TimeCall {
               number,
               0,
               IntStream.range(0, Integer.SIZE).filter(VirtualClock::isVirtual).boxed().toList());
+      case NEWFSTATAT, FSTAT, STATX, STAT, LSTAT -> everyCall.withSiteMarker();
       case SETITIMER -> new Rule(number, 0, List.of(ITIMER_REAL));
       case PTRACE -> AttachmentCounter.RULE;
       case UTIME, UTIMES -> everyCall.withPointer(1);

@@ -50,11 +50,6 @@ final class TrappedCalls {
     translator = new CallTranslator(image, clock, statSites);
   }
 
-  /** The task's observer has to see every {@code stat}. */
-  void recordObserver() {
-    statSites.recordObserver();
-  }
-
   void setStopping(boolean isStopping) {
     stopping = isStopping;
     interruptNanosByThreadId.clear();

@@ -53,7 +53,8 @@ final class VdsoImage {
     int tailPosition = Math.ceilDiv(getUsedBytes(bytes), 16) * 16;
     stubPosition =
         usesTail
-                && tailPosition + ClockStub.TOTAL_BYTES + StatStub.COOKIE_POSITION <= content.length
+                && tailPosition + ClockStub.TOTAL_BYTES + StatStub.CONVERT_STAT_POSITION
+                    <= content.length
             ? OptionalInt.of(tailPosition)
             : OptionalInt.empty();
   }

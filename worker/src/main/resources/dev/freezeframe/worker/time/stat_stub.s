@@ -7,12 +7,11 @@ parameters:                         # FileTimes.Bounds. They change only while e
     .quad 0                         # oldLimitSeconds
     .quad 0                         # newStartSeconds
     .quad 0                         # newLimitSeconds
-cookie:
-    .quad 0
 
-# eax: the result of the call, rcx: its buffer. Keeps all registers but rax, rcx and r11.
-# Returns with the result in rax, or sets the carry flag if the worker has to translate the call.
+# eax: the result of the call, rcx: its buffer. Like a system call, keeps the flags and all registers but rax, rcx and r11.
+# Returns with the result in rax and 0 in rcx, unless the worker has to translate the call. Also releases the red zone.
 convert_stat:
+    pushfq
     test eax, eax
     jnz 6f
     add rcx, 72                     # atime, mtime, ctime
@@ -20,6 +19,7 @@ convert_stat:
     mov rax, [rcx + 16]
     jmp 1f
 convert_statx:
+    pushfq
     test eax, eax
     jnz 6f
     add rcx, 64                     # atime, btime, ctime, mtime
@@ -57,8 +57,11 @@ convert_statx:
 5:  pop rsi
     pop rdi
     pop rdx
-    neg rax
-6:  ret
+    mov rcx, rax
+4:  popfq
+    ret 128
+6:  xor ecx, ecx
+    jmp 4b
 7:  pop rax
     or eax, 1
     jmp 5b
@@ -66,17 +69,16 @@ convert_statx:
 # The template of a trampoline, which replaces "mov eax, NUMBER; syscall". StatStub fills in the operands.
     .org 0xb8, 0xcc
 trampoline:
-    add rsp, -128                   # The red zone.
+    lea rsp, [rsp - 128]            # The red zone.
     push r9
-    mov r9, [rip + cookie]
+    movabs r9, 0                    # SeccompFilter.createSiteMarker
     mov eax, 0
     syscall
     pop r9
     mov rcx, rdx                    # The buffer.
     call convert_stat
-    jnc 1f
+    jrcxz 1f
     mov eax, 0
-    syscall                         # Without the cookie, so that it is trapped.
-1:  sub rsp, -128
-    .byte 0xe9                      # jmp rel32, behind the replaced instructions.
+    syscall                         # Without the marker, so that it is trapped.
+1:  .byte 0xe9                      # jmp rel32, behind the replaced instructions.
     .long 0

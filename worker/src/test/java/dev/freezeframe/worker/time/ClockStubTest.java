@@ -39,7 +39,6 @@ class ClockStubTest {
     assertThat(assembleListing("stat_stub.s", directory))
         .containsExactly(
             describeSymbol(0, "parameters"),
-            describeSymbol(StatStub.COOKIE_POSITION, "cookie"),
             describeSymbol(StatStub.CONVERT_STAT_POSITION, "convert_stat"),
             describeSymbol(StatStub.CONVERT_STATX_POSITION, "convert_statx"),
             describeSymbol(StatStub.TRAMPOLINE_POSITION, "trampoline"));

@@ -5,6 +5,7 @@
 
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <ucontext.h>
 
 /* Functions of the form "mov r10, rcx; mov eax, NUMBER; syscall; ret", near the vDSO. */
 enum { SITE_BYTES = 16, JUMP_POSITION = 3, JUMP_OPCODE = 0xe9 };
@@ -63,6 +64,44 @@ static void create_files(void) {
   }
 }
 
+/* Calls the first site with flags in RFLAGS, and returns the flags after it. */
+static long call_with_flags(const char *name, long flags) {
+  static struct stat status;
+  __asm__ volatile(
+      "sub $128, %%rsp; pushf; push %0; popf; call *%1; pushf; pop %0; popf; add $128, %%rsp"
+      : "+b"(flags)
+      : "d"(sites), "D"(name), "S"(&status)
+      : "rax", "rcx", "r10", "r11", "memory");
+  return flags;
+}
+
+/* Rust's inline system calls rely on that. */
+static void check_flags_are_kept(const char *name) {
+  const long arithmetic_flags = 0x8d5;
+  for (long flags = 0; flags <= arithmetic_flags; flags += arithmetic_flags) {
+    EXPECT((call_with_flags(name, flags) & arithmetic_flags) == flags, "%s changes flags", name);
+  }
+}
+
+/* A handler starts with the r9 of the code that it has interrupted. */
+static void compare_in_handler(int signal, siginfo_t *information, void *context) {
+  struct stat statuses[2];
+  long sixth_argument = ((ucontext_t *)context)->uc_mcontext.gregs[REG_R9];
+  syscall(SYS_stat, "file0", &statuses[0], 0L, 0L, 0L, 0L);
+  syscall(SYS_stat, "file0", &statuses[1], 0L, 0L, 0L, sixth_argument);
+  EXPECT(memcmp(&statuses[0], &statuses[1], sizeof statuses[0]) == 0,
+         "r9=%lx bypasses the filter", sixth_argument);
+}
+
+/* The trap flag raises SIGTRAP after each instruction. */
+static void check_handlers_are_trapped(void) {
+  const long trap_flag = 0x100;
+  struct sigaction action = {.sa_sigaction = compare_in_handler, .sa_flags = SA_SIGINFO};
+  sigaction(SIGTRAP, &action, NULL);
+  utimes("file0", NULL);
+  call_with_flags("file1", trap_flag);
+}
+
 int main(void) {
   create_sites();
   for (int round = 0; round < 3; round++) {
@@ -76,7 +115,11 @@ int main(void) {
     create_files();
     if (round == 0) usleep(1100000);
     /* The last index names no file. */
-    for (int index = 0; round > 0 && index <= file_count; index++) compare_results(get_name(index));
+    for (int index = 0; round > 0 && index <= file_count; index++) {
+      compare_results(get_name(index));
+      check_flags_are_kept(get_name(index));
+    }
   }
+  check_handlers_are_trapped();
   return 0;
 }
