@@ -109,7 +109,10 @@ Why the starved run repeated its tasks was not recorded.
 ## A main thread's shortened write
 
 Virtual time at first completed the shortened call of a main thread beside other threads, and reran the task only if its tracer saw an ignored signal. `CompletedCallIT` then kept
-another thread's short write in one of three full test runs. The path that the tracer missed was not found. Such a call disturbs the attempt again, as in 817b4cac.
+another thread's short write in one of three full test runs. Such a call disturbs the attempt again, as in 817b4cac.
+
+A review later found the path by reading. While the main thread is trapped with the first signal, the second wakes the other thread, whose write ends short. That thread then exits. The tracer
+polls up to 10 ms later, and asked whether the process *now* has other threads. It no longer counts them. A gate that had been added to the test, and kept the signals away from the trap, is removed.
 
 ## `stat` inside the process
 
@@ -127,11 +130,17 @@ written atomically, so only a process with one thread is patched. These are medi
 So the aim is met only for compiles of over half a second. A tiny one still has about 30 traps: `execve`, `rt_sigaction`, and the first `stat` from each site in
 each program. Of the worker's 5 ms of CPU time for them, 28% are wake-ups, 20% the patches and 13% the execs. Only a vDSO that an exec inherits would remove them.
 
+A review found two wrong results in the first version, and `StatSitesTest` now fails for each:
+
+- The trampoline passed the filter's bypass cookie in `r9`, which a signal handler inherits. A `stat`, `alarm` or `execve` in that handler then escaped virtual time. The marker now contains the address
+  of its `syscall` instruction, and the filter compares the two. The fallback of the clock stub, for a vDSO with an unknown prologue, still uses the plain cookie.
+- It changed the flags, which a system call keeps. Rust's inline system calls declare that they rely on this.
+
 ## Repeated stops
 
 With 270 tasks that were paused every 300 ms, the search for timers and peers was 42% of the tracers' CPU time, although it never found anything. Keeping procfs
 files open would have cost 4 KiB and a descriptor each. Instead the filter reports the five calls that create a timer or a socket, and a stop skips the search
-if none came and the processes are the same. Its share fell to 12%. A sandbox test of 375 tasks took 3.3, 3.4 and 3.1 ms of CPU time per task and cycle before, and
+if none came, the processes are the same and the last search held every thread. Its share fell to 12%. A sandbox test of 375 tasks took 3.3, 3.4 and 3.1 ms of CPU time per task and cycle before, and
 2.5, 1.9 and 2.4 ms after, in alternation. The search follows the acknowledgement, so the stop itself is no faster: medians of 52, 50 and 53 ms against 78, 50 and 76 ms, on a noisy machine.
 
 The benchmarks' thaw delay had grown to 650 ms, which was taken for the cost of the thaw. A sleep now continues after the thaw, so a task's next heartbeat can follow

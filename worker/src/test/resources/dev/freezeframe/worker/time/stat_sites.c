@@ -85,12 +85,13 @@ static void check_flags_are_kept(const char *name) {
 
 /* A handler starts with the r9 of the code that it has interrupted. */
 static void compare_in_handler(int signal, siginfo_t *information, void *context) {
+  (void)signal, (void)information;
   struct stat statuses[2];
   long sixth_argument = ((ucontext_t *)context)->uc_mcontext.gregs[REG_R9];
   syscall(SYS_stat, "file0", &statuses[0], 0L, 0L, 0L, 0L);
   syscall(SYS_stat, "file0", &statuses[1], 0L, 0L, 0L, sixth_argument);
-  EXPECT(memcmp(&statuses[0], &statuses[1], sizeof statuses[0]) == 0,
-         "r9=%lx bypasses the filter", sixth_argument);
+  EXPECT(memcmp(&statuses[0], &statuses[1], sizeof statuses[0]) == 0, "r9=%lx bypasses the filter",
+         sixth_argument);
 }
 
 /* The trap flag raises SIGTRAP after each instruction. */
