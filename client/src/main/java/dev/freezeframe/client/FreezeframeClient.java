@@ -88,6 +88,7 @@ public final class FreezeframeClient implements AutoCloseable {
         call.withQuery("paused", options.paused())
             .withQuery("no_cache", options.noCache())
             .withQuery("on_failure", options.onFailure())
+            .withQuery("priority", options.priority())
             .withQuery(
                 "idempotency_key",
                 Optional.ofNullable(options.idempotencyKey())

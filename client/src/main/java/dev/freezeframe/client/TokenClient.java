@@ -1,5 +1,6 @@
 package dev.freezeframe.client;
 
+import dev.freezeframe.api.cluster.Quota;
 import dev.freezeframe.api.cluster.TokenInfo;
 import dev.freezeframe.api.cluster.TokenList;
 import dev.freezeframe.api.cluster.TokenRequest;
@@ -33,6 +34,13 @@ public final class TokenClient {
         ApiCall.put("/v1/tokens/{name}", name)
             .withCommandId()
             .withJson(new TokenRequest(role, Tokens.hashToken(token), replace)));
+  }
+
+  /** Replaces both limits of the user {@code name}. */
+  public TokenInfo setQuota(String name, Quota quota) {
+    return connection.send(
+        ApiCall.put("/v1/tokens/{name}/quota", name).withCommandId().withJson(quota),
+        TokenInfo.class);
   }
 
   public TokenList listTokens() {

@@ -3,7 +3,7 @@ package dev.freezeframe.api.run;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** One row of the list of runs. */
+/** One row of the list of runs. {@code priority} is null in the reply of an older release. */
 public record RunSummary(
     String run,
     String name,
@@ -13,4 +13,5 @@ public record RunSummary(
     Instant submitTime,
     long elapsedMs,
     @Nullable String pausedBy,
-    int taskCount) {}
+    int taskCount,
+    @Nullable Priority priority) {}

@@ -15,11 +15,12 @@ public record SubmitOptions(
     OnFailure onFailure,
     @Nullable String idempotencyKey,
     boolean noCache,
-    List<String> coOwners) {
+    List<String> coOwners,
+    Priority priority) {
   public static final SubmitOptions DEFAULT = new SubmitOptions(false, OnFailure.STOP, null);
 
   /** Creates the options of a run that uses the action cache. */
   public SubmitOptions(boolean paused, OnFailure onFailure, @Nullable String idempotencyKey) {
-    this(paused, onFailure, idempotencyKey, /* noCache= */ false, List.of());
+    this(paused, onFailure, idempotencyKey, /* noCache= */ false, List.of(), Priority.NORMAL);
   }
 }

@@ -1,6 +1,7 @@
 package dev.freezeframe.cli.command;
 
 import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.Priority;
 import dev.freezeframe.api.run.SubmitOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +41,14 @@ public final class SubmissionOptions {
       description = "Let this user cancel and delete the run too. Repeatable.")
   List<String> coOwners = new ArrayList<>();
 
+  @Option(
+      names = "--priority",
+      paramLabel = "low|normal|high",
+      description = "Free slots go to the runs of the highest priority. Default: normal.")
+  Priority priority = Priority.NORMAL;
+
   public SubmitOptions toSubmitOptions() {
-    return new SubmitOptions(paused, onFailure, idempotencyKey, noCache, List.copyOf(coOwners));
+    return new SubmitOptions(
+        paused, onFailure, idempotencyKey, noCache, List.copyOf(coOwners), priority);
   }
 }

@@ -38,7 +38,16 @@ public final class Tables {
   public static List<String> formatRuns(RunList runs) {
     Table table =
         new Table(
-            "RUN", "NAME", "STATE", "EPOCH", "TASKS", "ELAPSED", "SUBMITTED", "USER", "PAUSED BY");
+            "RUN",
+            "NAME",
+            "STATE",
+            "EPOCH",
+            "TASKS",
+            "ELAPSED",
+            "SUBMITTED",
+            "USER",
+            "PRIORITY",
+            "PAUSED BY");
     for (RunSummary run : runs.runs()) {
       table.addRow(
           run.run(),
@@ -49,6 +58,7 @@ public final class Tables {
           Units.formatMs(run.elapsedMs()),
           formatTime(run.submitTime()),
           run.submittedBy(),
+          run.priority(),
           run.pausedBy());
     }
     return table.formatLines();

@@ -519,6 +519,7 @@ public final class NinjaCommand extends CliCommand {
             : options.onFailure(),
         key == null || runCount == 1 ? key : key + "." + runCount,
         options.noCache() || rebuild,
-        options.coOwners());
+        options.coOwners(),
+        options.priority());
   }
 }

@@ -2,6 +2,7 @@ package dev.freezeframe.cli.token;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.freezeframe.api.cluster.Quota;
 import dev.freezeframe.api.cluster.TokenInfo;
 import dev.freezeframe.api.cluster.TokenList;
 import dev.freezeframe.api.cluster.Tokens;
@@ -16,6 +17,8 @@ import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.TokenClient;
+import dev.freezeframe.client.text.Units;
+import dev.freezeframe.workflow.Quantities;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,19 +29,27 @@ import picocli.CommandLine.Parameters;
 
 /** {@code freezeframe token}. */
 @Command(
-    description = "Create, list and revoke user tokens.",
+    description = "Create, list and revoke user tokens, and set quotas.",
     mixinStandardHelpOptions = true,
     subcommands = {
       TokenCommand.CreateToken.class,
       TokenCommand.ListTokens.class,
+      TokenCommand.SetQuota.class,
       TokenCommand.RevokeToken.class,
       TokenCommand.ShowToken.class
     })
 public final class TokenCommand {
   private static List<String> formatTokens(List<TokenInfo> tokens) {
-    Table table = new Table("NAME", "ROLE", "STATE");
-    tokens.forEach(
-        token -> table.addRow(token.name(), token.role(), token.revoked() ? "revoked" : "active"));
+    Table table = new Table("NAME", "ROLE", "STATE", "MAX SLOTS", "MAX STORAGE");
+    for (TokenInfo token : tokens) {
+      Quota quota = requireNonNullElse(token.quota(), new Quota(null, null));
+      table.addRow(
+          token.name(),
+          token.role(),
+          token.revoked() ? "revoked" : "active",
+          quota.slots(),
+          quota.storageBytes() == null ? null : Units.formatBytes(quota.storageBytes()));
+    }
     return table.formatLines();
   }
 
@@ -136,6 +147,37 @@ public final class TokenCommand {
     protected ExitCode executeCommand(FreezeframeClient client, Output output) {
       TokenList tokens = new TokenClient(client.getConnection()).listTokens();
       output.printResult(tokens, () -> formatTokens(tokens.tokens()));
+      return ExitCode.SUCCESS;
+    }
+  }
+
+  @Command(name = "quota", description = "Replace a user's limits. An omitted one is removed.")
+  static final class SetQuota extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The user name.")
+    private String name = "";
+
+    private @Nullable Long storageBytes;
+
+    @Option(
+        names = "--slots",
+        paramLabel = "COUNT",
+        description = "The CPU slots that the user's runs may use together.")
+    private @Nullable Integer slotCount;
+
+    @Option(
+        names = "--storage",
+        paramLabel = "SIZE",
+        description = "Refuse submissions while the user's finished runs are larger, such as 2TiB.")
+    void setStorage(String size) {
+      storageBytes = Quantities.parseBytes(size);
+    }
+
+    @Override
+    protected ExitCode executeCommand(FreezeframeClient client, Output output) {
+      TokenInfo token =
+          new TokenClient(client.getConnection())
+              .setQuota(name, new Quota(slotCount, storageBytes));
+      output.printResult(token, () -> formatTokens(List.of(token)));
       return ExitCode.SUCCESS;
     }
   }

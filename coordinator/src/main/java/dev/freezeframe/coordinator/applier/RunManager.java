@@ -141,6 +141,7 @@ public final class RunManager {
             .setDirectiveVersion(FIRST_DIRECTIVE_VERSION)
             .setSubmittedBy(created.getUser())
             .addAllCoOwners(created.getCoOwnersList())
+            .setPriority(created.getPriority())
             .setIdempotencyKey(created.getIdempotencyKey())
             .setFailurePolicy(created.getFailurePolicy())
             .setOrdersConflictingWrites(

@@ -211,7 +211,7 @@ final class DeadlockResolver {
         receiver ->
             receiver.schedule().getUsage(receiver.task(), receiver.worker()).milliCpus() == 0);
     // Tasks that have a free worker wait only for earlier assignments to commit.
-    List<Demand> starved = demands.stream().filter(this::lacksWorker).toList();
+    List<Demand> starved = demands.stream().filter(this::lacksCpus).toList();
     removeIndependentReceivers(polling, starved);
     if (!polling.isEmpty()) {
       polling.forEach(receiver -> receiver.schedule().yieldCpus(receiver.task()));
@@ -225,8 +225,9 @@ final class DeadlockResolver {
     return !polling.isEmpty();
   }
 
-  private boolean lacksWorker(Demand demand) {
-    return pool.findWorker(demand.queue().requirements, WorkerPool.Scope.AVAILABLE).isEmpty();
+  private boolean lacksCpus(Demand demand) {
+    return demand.schedule().isQuotaExhausted(demand.queue().requirements)
+        || pool.findWorker(demand.queue().requirements, WorkerPool.Scope.AVAILABLE).isEmpty();
   }
 
   /**

@@ -302,7 +302,7 @@ final class LateAttempts {
       return Remedy.NONE;
     }
     if (SpeculationManager.canDuplicateAttempt(run, task)
-        && !key.schedule().isPoolFull(key.schedule().getRequirements(task))
+        && !key.schedule().isAtLimit(key.schedule().getRequirements(task))
         // Its success would discard their work, so it would cost as much as a move.
         && SpeculationManager.listEarlyConsumers(run, task).isEmpty()) {
       return Remedy.DUPLICATE;

@@ -3,17 +3,18 @@ package dev.freezeframe.coordinator.scheduler;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.RunHeader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.OptionalLong;
 
 /**
- * Offers the free slots to the runs, first to the one that uses the fewest CPUs. {@link
- * WorkerClaims} prevents starvation.
+ * Offers the free slots to the runs in the order of {@link FairQueue}. {@link WorkerClaims} keeps
+ * small tasks from starving large ones, and {@link SlotLoans} long tasks from starving a new run.
  */
 final class PlacementPass {
   /** A run's queues that may still yield a placement in this pass. */
@@ -38,6 +39,7 @@ final class PlacementPass {
                 ? WorkerPool.Scope.CAPACITY_INCREASED
                 : WorkerPool.Scope.AVAILABLE;
         if (placer.placeFirstTask(schedule, queue, scope)) {
+          schedule.starvationStartNanos = OptionalLong.empty();
           return;
         }
         exhaustedScope = Optional.of(scope).filter(_ -> schedule.lacksOnlyCapacity(queue));
@@ -55,6 +57,7 @@ final class PlacementPass {
   private final AssignmentProposer assignments;
   private final WorkerClaims claims;
   private final LateAttempts lateAttempts;
+  private final SlotLoans loans;
 
   /** {@code schedules} is a live view. */
   PlacementPass(
@@ -63,24 +66,21 @@ final class PlacementPass {
       TaskPlacer placer,
       AssignmentProposer assignments,
       WorkerClaims claims,
-      LateAttempts lateAttempts) {
+      LateAttempts lateAttempts,
+      SlotLoans loans) {
     this.schedules = schedules;
     this.workers = workers;
     this.placer = placer;
     this.assignments = assignments;
     this.claims = claims;
     this.lateAttempts = lateAttempts;
+    this.loans = loans;
   }
 
   void placeReadyTasks() {
     claims.releaseObsoleteClaims();
     claims.placeClaimants(placer::placeChosenTask);
-    Queue<Candidate> candidates =
-        new PriorityQueue<>(
-            Comparator.<Candidate>comparingLong(
-                    candidate -> candidate.schedule.getChargedMilliCpus())
-                .thenComparingLong(
-                    candidate -> candidate.schedule.getRun().getHeader().getNumber()));
+    List<RunSchedule> readyRuns = new ArrayList<>();
     for (RunSchedule schedule : schedules) {
       RunHeader header = schedule.getRun().getHeader();
       if (RunStates.isRunning(header)) {
@@ -92,26 +92,14 @@ final class PlacementPass {
       }
       if (header.hasSteppingTask()) {
         placer.placeSteppingTask(schedule, header.getSteppingTask());
-      } else if (RunStates.isRunning(header)
-          && schedule.hasReadyTasks()
-          && workers.hasFreeCapacity()) {
-        candidates.add(new Candidate(schedule));
+      } else if (RunStates.isRunning(header) && schedule.hasReadyTasks()) {
+        readyRuns.add(schedule);
       }
     }
-    // A late attempt never takes a slot from another run's ready task.
-    if (candidates.size() == 1) {
-      lateAttempts.replaceUrgentAttempts(candidates.element().schedule);
+    if (workers.hasFreeCapacity() && !placeInTurns(readyRuns)) {
+      return;
     }
-    while (!candidates.isEmpty() && workers.hasFreeCapacity()) {
-      if (assignments.isThrottled()) {
-        return;
-      }
-      Candidate candidate = candidates.remove();
-      candidate.takeTurn();
-      if (!candidate.queues.isEmpty()) {
-        candidates.add(candidate);
-      }
-    }
+    loans.placeStarvedRuns(readyRuns);
     lateAttempts.fillIdleSlots();
     schedules.forEach(placer::placeEarlyConsumers);
     if (workers.hasSlowMachines()) {
@@ -127,5 +115,23 @@ final class PlacementPass {
     if (running.size() == 1) {
       placer.fillWorkerQueues(running.getFirst());
     }
+  }
+
+  /** Returns false if the assignments have been throttled, so that the pass has to be repeated. */
+  private boolean placeInTurns(List<RunSchedule> readyRuns) {
+    // A late attempt never takes a slot from another run's ready task.
+    if (readyRuns.size() == 1) {
+      lateAttempts.replaceUrgentAttempts(readyRuns.getFirst());
+    }
+    Map<RunSchedule, Candidate> candidates = new HashMap<>();
+    FairQueue.giveTurns(
+        readyRuns,
+        () -> workers.hasFreeCapacity() && !assignments.isThrottled(),
+        schedule -> {
+          Candidate candidate = candidates.computeIfAbsent(schedule, Candidate::new);
+          candidate.takeTurn();
+          return !candidate.queues.isEmpty();
+        });
+    return readyRuns.isEmpty() || !workers.hasFreeCapacity() || !assignments.isThrottled();
   }
 }

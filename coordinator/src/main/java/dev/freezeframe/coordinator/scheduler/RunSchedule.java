@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +52,11 @@ final class RunSchedule {
   final BitSet relocatedTasks = new BitSet();
 
   final PendingWork pendingWork = new PendingWork();
+  final UserShare user;
+
+  /** Since when the run has wanted a slot without getting a free one. See {@link SlotLoans}. */
+  OptionalLong starvationStartNanos = OptionalLong.empty();
+
   final EstimateAccuracy estimates = new EstimateAccuracy();
 
   private final Run run;
@@ -99,11 +105,13 @@ final class RunSchedule {
 
   RunSchedule(
       Run run,
+      UserShare user,
       WorkerPool workers,
       RetryPlacement retries,
       LateAttempts lateAttempts,
       Timers timers,
       int maxTasksPerStep) {
+    this.user = user;
     this.lateAttempts = lateAttempts;
     this.maxTasksPerStep = maxTasksPerStep;
     this.retries = retries;
@@ -183,6 +191,7 @@ final class RunSchedule {
 
   void changeClaimCount(ReadyQueue queue, long change) {
     claimedMilliCpus += change * queue.requirements.getMilliCpus();
+    user.changeClaimedMilliCpus(change * queue.requirements.getMilliCpus());
   }
 
   Requirements getRequirements(int task) {
@@ -365,7 +374,9 @@ final class RunSchedule {
   }
 
   private void changeUsage(Reservation reservation, WorkerPool.Usage usage) {
-    usedMilliCpus += usage.milliCpus() - reservation.usage().milliCpus();
+    long change = usage.milliCpus() - reservation.usage().milliCpus();
+    usedMilliCpus += change;
+    user.changeUsedMilliCpus(change);
     workers.changeUsage(reservation.worker(), reservation.usage(), usage);
   }
 
@@ -463,7 +474,7 @@ final class RunSchedule {
             !proposedTasks.get(task)
                 && !deferral.isDeferred(task)
                 && !RetryPlacement.isRetry(run.getTask(task))
-                && !isPoolFull(getRequirements(task)));
+                && !isAtLimit(getRequirements(task)));
   }
 
   boolean hasReadyTasks() {
@@ -477,7 +488,16 @@ final class RunSchedule {
         .toList();
   }
 
-  boolean isPoolFull(Requirements requirements) {
+  /** Returns whether a pool, the job limit or the user's quota keeps such a task from starting. */
+  boolean isAtLimit(Requirements requirements) {
+    return isPoolFull(requirements) || isQuotaExhausted(requirements);
+  }
+
+  boolean isQuotaExhausted(Requirements requirements) {
+    return user.countAdmittedTasks(requirements) == 0;
+  }
+
+  private boolean isPoolFull(Requirements requirements) {
     return countFreePoolSlots(requirements) <= 0;
   }
 
@@ -508,8 +528,9 @@ final class RunSchedule {
 
   boolean hasPoolSlotsFor(List<Integer> tasks) {
     return tasks.size() == 1
-        ? !isPoolFull(getRequirements(tasks.getFirst()))
-        : poolOccupancy.hasRoomFor(countPoolTasks(tasks.stream()));
+        ? !isAtLimit(getRequirements(tasks.getFirst()))
+        : poolOccupancy.hasRoomFor(countPoolTasks(tasks.stream()))
+            && !isQuotaExhausted(getRequirements(tasks.getFirst()));
   }
 
   /** Returns whether the queue has a task that waits neither for a pool nor for locality. */
@@ -521,7 +542,10 @@ final class RunSchedule {
   /** Returns how many of the queue's tasks would start now if workers had the capacity. */
   int countStartableTasks(ReadyQueue queue) {
     return !isClosed && RunStates.isRunning(run.getHeader()) && !queue.isDeadlocked
-        ? Math.clamp(countFreePoolSlots(queue.requirements), 0, queue.getTaskCount())
+        ? Math.clamp(
+            countFreePoolSlots(queue.requirements),
+            0,
+            Math.min(queue.getTaskCount(), user.countAdmittedTasks(queue.requirements)))
         : 0;
   }
 
@@ -624,6 +648,9 @@ final class RunSchedule {
     }
     if (countFreeJobSlots() <= 0) {
       return SchedulingView.BlockingReason.JOB_LIMIT;
+    }
+    if (isQuotaExhausted(requirements)) {
+      return SchedulingView.BlockingReason.QUOTA;
     }
     return isPoolFull(requirements)
         ? SchedulingView.BlockingReason.POOL

@@ -30,6 +30,7 @@ import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -65,6 +66,7 @@ public final class Scheduler implements StateListener, SessionListener {
   private final WorkerPool workers = new WorkerPool();
   private final MachineHealth health = new MachineHealth(workers, this::scheduleBeforePass);
   private final Map<Run, RunSchedule> schedules = new LinkedHashMap<>();
+  private final Map<String, UserShare> sharesByUser = new HashMap<>();
 
   /** A worker that has just exited may be restarting, so it counts as absent only later. */
   private final Set<Incarnation> exitedWorkers = new HashSet<>();
@@ -97,7 +99,15 @@ public final class Scheduler implements StateListener, SessionListener {
             assignments::proposeTaskRecord);
     var placer = new TaskPlacer(cluster, workers, assignments, thread::getNanoTime);
     this.placementPass =
-        new PlacementPass(schedules.values(), workers, placer, assignments, claims, lateAttempts);
+        new PlacementPass(
+            schedules.values(),
+            workers,
+            placer,
+            assignments,
+            claims,
+            lateAttempts,
+            new SlotLoans(
+                workers, placer, assignments, this::scheduleBeforePass, thread::getNanoTime));
     this.deadlocks =
         new DeadlockResolver(
             schedules.values(),
@@ -122,6 +132,8 @@ public final class Scheduler implements StateListener, SessionListener {
             run,
             new RunSchedule(
                 run,
+                sharesByUser.computeIfAbsent(
+                    run.getHeader().getSubmittedBy(), user -> new UserShare(cluster, user)),
                 workers,
                 health.retries,
                 lateAttempts,
@@ -273,6 +285,11 @@ public final class Scheduler implements StateListener, SessionListener {
     }
     workers.updateWorker(registration, presence);
     deadlocks.setDrained(worker, cluster.isDrained(worker));
+    pass.request();
+  }
+
+  @Override
+  public void onUsersChanged() {
     pass.request();
   }
 

@@ -38,6 +38,8 @@ public record SchedulingView(
     /** Tasks that wait for each other need more memory at once than the workers have. */
     CYCLE_MEMORY,
     POOL,
-    JOB_LIMIT
+    JOB_LIMIT,
+    /** The runs of the user have all slots of the user's quota. */
+    QUOTA
   }
 }

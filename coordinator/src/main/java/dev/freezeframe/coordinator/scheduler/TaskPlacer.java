@@ -84,7 +84,7 @@ final class TaskPlacer {
     for (ReadyQueue queue : schedule.getQueues()) {
       OptionalInt task = queue.findFirstUnrestrictedTask();
       Optional<WorkerId> worker =
-          task.isEmpty() || schedule.isPoolFull(queue.requirements)
+          task.isEmpty() || schedule.isAtLimit(queue.requirements)
               ? Optional.empty()
               : schedule.findQueueingWorker(queue, task.getAsInt());
       if (worker.isPresent()) {
@@ -111,7 +111,7 @@ final class TaskPlacer {
   /** Any other worker would have to fetch every input again, so these do not wait for a slot. */
   void placeHighFanInTasks(RunSchedule schedule) {
     for (int task : schedule.placementPlan.getReadyHighFanInTasks()) {
-      if (schedule.isQueued(task) && !schedule.isPoolFull(schedule.getRequirements(task))) {
+      if (schedule.isQueued(task) && !schedule.isAtLimit(schedule.getRequirements(task))) {
         schedule
             .placementPlan
             .findPlannedWorker(task)
@@ -122,7 +122,7 @@ final class TaskPlacer {
 
   boolean placeFirstTask(RunSchedule schedule, ReadyQueue queue, WorkerPool.Scope scope) {
     queue.waitingForCapacity = false;
-    if (queue.isEmpty() || schedule.isPoolFull(queue.requirements)) {
+    if (queue.isEmpty() || schedule.isAtLimit(queue.requirements)) {
       return false;
     }
     OptionalInt unrestrictedTask = queue.findFirstUnrestrictedTask();
@@ -160,7 +160,7 @@ final class TaskPlacer {
     return task.isPresent() && placeWithCyclePeers(schedule, task.getAsInt(), worker);
   }
 
-  private boolean placeWithCyclePeers(RunSchedule schedule, int task, WorkerId worker) {
+  boolean placeWithCyclePeers(RunSchedule schedule, int task, WorkerId worker) {
     List<Integer> group = schedule.getStartGroup(task);
     return schedule.hasPoolSlotsFor(group) && placeGroup(schedule, group, worker);
   }

@@ -421,6 +421,14 @@ final class WorkerPool {
     return totalSlotCount;
   }
 
+  int getSlotCount(WorkerId worker) {
+    return getLoad(worker).registration.getSlots();
+  }
+
+  long getUsedMilliCpus(WorkerId worker) {
+    return getLoad(worker).milliCpus;
+  }
+
   int getMachineCount() {
     return workersByMachine.size();
   }
@@ -548,6 +556,17 @@ final class WorkerPool {
         load ->
             isSuitable(load, requirements, scope)
                 && machineFilter.test(MachineId.of(load.registration.getAddress())));
+  }
+
+  /** Returns a worker that passes {@code filter}, and could take the task if it had a free slot. */
+  Optional<WorkerId> findOvercommittableWorker(
+      Requirements requirements, Predicate<WorkerId> filter) {
+    return searchWorkers(
+        Scope.OVERCOMMITTED,
+        load ->
+            load.claim.isEmpty()
+                && isSuitable(load, requirements, Scope.OVERCOMMITTED)
+                && filter.test(load.worker));
   }
 
   /** Returns a free worker that passes {@code machineFilter}, and is neither slow nor faulty. */

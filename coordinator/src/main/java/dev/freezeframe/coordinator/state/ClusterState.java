@@ -387,5 +387,6 @@ public final class ClusterState {
     Map<String, User> updated = new HashMap<>(users);
     updated.put(user.getName(), user);
     users = Map.copyOf(updated);
+    listeners.forEach(StateListener::onUsersChanged);
   }
 }

@@ -42,4 +42,7 @@ public interface StateListener {
 
   /** The worker has joined or been fenced, or its machine's drain state has changed. */
   default void onWorkerChanged(WorkerId worker) {}
+
+  /** A user's token or quota has changed. */
+  default void onUsersChanged() {}
 }

@@ -15,6 +15,7 @@ import dev.freezeframe.api.cluster.TokenRequest;
 import dev.freezeframe.api.cluster.Tokens;
 import dev.freezeframe.api.cluster.UserRole;
 import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.Priority;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.client.ApiCall;
@@ -71,7 +72,8 @@ class TokenRoutesTest {
   }
 
   private static String submitWithCoOwner(FreezeframeClient client, String coOwner) {
-    var options = new SubmitOptions(false, OnFailure.STOP, null, false, List.of(coOwner));
+    var options =
+        new SubmitOptions(false, OnFailure.STOP, null, false, List.of(coOwner), Priority.NORMAL);
     return client
         .submitPlan(ApiCluster.createPlan(ApiCluster.createTask("a")), null, options)
         .run();
@@ -99,8 +101,8 @@ class TokenRoutesTest {
     }
     assertThat(tokens.listTokens().tokens())
         .containsExactly(
-            new TokenInfo("admin", UserRole.ADMIN, false),
-            new TokenInfo("alice", UserRole.ENGINEER, true));
+            new TokenInfo("admin", UserRole.ADMIN, false, null),
+            new TokenInfo("alice", UserRole.ENGINEER, true, null));
   }
 
   @Test

@@ -25,6 +25,7 @@ final class RunScheduleTest {
     var schedule =
         new RunSchedule(
             run,
+            new UserShare(new ClusterState(), "user"),
             workers,
             health.retries,
             new LateAttempts(

@@ -129,7 +129,8 @@ public final class NinjaBuild {
                       options.onFailure(),
                       pending.getIdempotencyKey(),
                       options.noCache(),
-                      options.coOwners())),
+                      options.coOwners(),
+                      options.priority())),
           saved);
     } finally {
       // After a failed upload, the state directory must stay locked until the write has ended.

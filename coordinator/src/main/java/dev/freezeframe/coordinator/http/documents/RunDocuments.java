@@ -44,7 +44,8 @@ public final class RunDocuments {
         Instant.ofEpochMilli(header.getSubmitTimeMs()),
         RunStates.getRunningTimeMs(header, wallTimeMs),
         header.hasPause() ? header.getPause().getUser() : null,
-        plan.taskCount());
+        plan.taskCount(),
+        RunPriorities.toPriority(header.getPriority()));
   }
 
   public static RunState getState(RunHeader header) {

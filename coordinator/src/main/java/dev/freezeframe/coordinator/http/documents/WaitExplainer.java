@@ -148,6 +148,9 @@ final class WaitExplainer {
                   + formatRequirements(requirements)
                   + ", because the tasks on a cycle of channels do not fit in memory at once");
       case POOL -> createWait(WaitReason.POOL, "a slot in pool " + requirements.getPool());
+      case QUOTA ->
+          createWait(
+              WaitReason.POOL, "a slot within the quota of " + run.header().getSubmittedBy());
       case JOB_LIMIT -> createWait(WaitReason.POOL, "a slot within the -j limit of the build");
     };
   }

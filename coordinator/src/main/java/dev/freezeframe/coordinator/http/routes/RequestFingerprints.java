@@ -30,6 +30,7 @@ final class RequestFingerprints {
                 .setPaused(options.getPaused())
                 .setFailurePolicy(options.getFailurePolicy())
                 .addAllCoOwners(options.getCoOwnersList())
+                .setPriority(options.getPriority())
                 .build()));
     plan.getTasksList().parallelStream()
         .map(task -> plan.getSettings().hasWorkspace() ? removeToolchain(task) : task)

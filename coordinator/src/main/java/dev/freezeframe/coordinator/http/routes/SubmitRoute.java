@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.http.routes;
 
 import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.Priority;
 import dev.freezeframe.coordinator.blocking.ApiException;
 import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.blocking.RunReports;
@@ -12,6 +13,7 @@ import dev.freezeframe.coordinator.http.RequestValues;
 import dev.freezeframe.coordinator.http.RouteGroup;
 import dev.freezeframe.coordinator.http.Router;
 import dev.freezeframe.coordinator.http.documents.FailurePolicies;
+import dev.freezeframe.coordinator.http.documents.RunPriorities;
 import dev.freezeframe.coordinator.http.documents.StatusBuilder;
 import dev.freezeframe.coordinator.profile.DurationEstimator;
 import dev.freezeframe.coordinator.storage.SourceUploads;
@@ -153,6 +155,9 @@ final class SubmitRoute implements RouteGroup {
                     exchange
                         .findEnumParameter("on_failure", OnFailure.class)
                         .orElse(OnFailure.STOP)))
+            .setPriority(
+                RunPriorities.toRunPriority(
+                    exchange.findEnumParameter("priority", Priority.class).orElse(Priority.NORMAL)))
             .setIdempotencyKey(
                 RequestValues.checkLength(
                     "idempotency_key",

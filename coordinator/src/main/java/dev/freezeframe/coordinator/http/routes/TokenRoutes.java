@@ -1,7 +1,10 @@
 package dev.freezeframe.coordinator.http.routes;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import dev.freezeframe.api.ErrorCode;
+import dev.freezeframe.api.cluster.Quota;
 import dev.freezeframe.api.cluster.TokenInfo;
 import dev.freezeframe.api.cluster.TokenList;
 import dev.freezeframe.api.cluster.TokenRequest;
@@ -51,6 +54,10 @@ final class TokenRoutes implements RouteGroup {
         User.Role.ADMIN,
         exchange ->
             exchange.sendJson(createToken(exchange, exchange.readJson(TokenRequest.class))));
+    router.put(
+        "/v1/tokens/{name}/quota",
+        User.Role.ADMIN,
+        exchange -> exchange.sendJson(setQuota(exchange, exchange.readJson(Quota.class))));
     router.delete(
         "/v1/tokens/{name}", User.Role.ADMIN, exchange -> exchange.sendJson(revokeToken(exchange)));
   }
@@ -59,8 +66,14 @@ final class TokenRoutes implements RouteGroup {
   private synchronized TokenInfo createToken(ApiExchange exchange, TokenRequest request)
       throws InterruptedException {
     String name = exchange.getPathParameter("name");
-    User user = parseUser(name, request);
+    User.Builder requested = parseUser(name, request).toBuilder();
     Map<String, User> users = readUsers();
+    User previous = users.getOrDefault(name, User.getDefaultInstance());
+    User user =
+        requested
+            .setMaxSlots(previous.getMaxSlots())
+            .setMaxStoredBytes(previous.getMaxStoredBytes())
+            .build();
     ClusterCommand command =
         ClusterCommand.parse(
             services.coordinator(), exchange, "create-token " + name + " " + request.sha256());
@@ -111,14 +124,37 @@ final class TokenRoutes implements RouteGroup {
   private synchronized TokenInfo revokeToken(ApiExchange exchange) throws InterruptedException {
     String name = exchange.getPathParameter("name");
     Map<String, User> users = readUsers();
+    User revoked = getUser(users, name).toBuilder().setRevoked(true).build();
+    ClusterCommand command =
+        ClusterCommand.parse(services.coordinator(), exchange, "revoke-token " + name);
+    return command.isRepeated() ? describeToken(revoked) : saveUser(revoked, users, command);
+  }
+
+  private synchronized TokenInfo setQuota(ApiExchange exchange, Quota quota)
+      throws InterruptedException {
+    if (requireNonNullElse(quota.slots(), 1) < 1
+        || requireNonNullElse(quota.storageBytes(), 1L) < 1) {
+      throw ApiException.createInvalidRequest(
+          "fields \"slots\" and \"storage_bytes\" must be positive, or null for no limit");
+    }
+    String name = exchange.getPathParameter("name");
+    Map<String, User> users = readUsers();
+    User user =
+        getUser(users, name).toBuilder()
+            .setMaxSlots(requireNonNullElse(quota.slots(), 0))
+            .setMaxStoredBytes(requireNonNullElse(quota.storageBytes(), 0L))
+            .build();
+    ClusterCommand command =
+        ClusterCommand.parse(services.coordinator(), exchange, "set-quota " + name + " " + quota);
+    return command.isRepeated() ? describeToken(user) : saveUser(user, users, command);
+  }
+
+  private static User getUser(Map<String, User> users, String name) {
     User user = users.get(name);
     if (user == null) {
       throw new ApiException(ErrorCode.NOT_FOUND, "there is no user \"" + name + "\"");
     }
-    User revoked = user.toBuilder().setRevoked(true).build();
-    ClusterCommand command =
-        ClusterCommand.parse(services.coordinator(), exchange, "revoke-token " + name);
-    return command.isRepeated() ? describeToken(revoked) : saveUser(revoked, users, command);
+    return user;
   }
 
   private Map<String, User> readUsers() throws InterruptedException {
@@ -141,7 +177,14 @@ final class TokenRoutes implements RouteGroup {
   }
 
   private static TokenInfo describeToken(User user) {
+    Quota quota =
+        new Quota(
+            user.getMaxSlots() > 0 ? user.getMaxSlots() : null,
+            user.getMaxStoredBytes() > 0 ? user.getMaxStoredBytes() : null);
     return new TokenInfo(
-        user.getName(), UserRole.valueOf(user.getRole().name()), user.getRevoked());
+        user.getName(),
+        UserRole.valueOf(user.getRole().name()),
+        user.getRevoked(),
+        quota.slots() == null && quota.storageBytes() == null ? null : quota);
   }
 }

@@ -212,4 +212,8 @@ final class DiskUsage {
             bytesByRun.merge(runsByUpload.getOrDefault(owner, owner), bytes, Long::sum));
     return bytesByRun;
   }
+
+  Resource getResource() {
+    return resource;
+  }
 }

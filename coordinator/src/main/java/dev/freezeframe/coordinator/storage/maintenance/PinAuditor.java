@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -68,8 +69,10 @@ final class PinAuditor {
     return Collections.unmodifiableSet(unresponsiveWorkers);
   }
 
-  List<RetentionBudget> createBudgets(ClusterView cluster) {
-    return usages.stream().map(usage -> usage.createBudget(cluster)).toList();
+  Map<DiskUsage.Resource, RetentionBudget> createBudgets(ClusterView cluster) {
+    Map<DiskUsage.Resource, RetentionBudget> budgets = new EnumMap<>(DiskUsage.Resource.class);
+    usages.forEach(usage -> budgets.put(usage.getResource(), usage.createBudget(cluster)));
+    return budgets;
   }
 
   void requestAudit(WorkerId worker) {

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.storage.maintenance;
 
 import dev.freezeframe.coordinator.control.SubmissionRefusals;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.User;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -94,6 +95,21 @@ record RetentionBudget(
             ? Optional.of(describeExcess("all users", totalBytes, maxBytes))
             : Optional.empty(),
         exemptUsers);
+  }
+
+  /** Refuses each of {@code users} whose {@code retainedRuns} exceed their storage quota. */
+  SubmissionRefusals planQuotaRefusals(List<RunHeader> retainedRuns, Map<String, User> users) {
+    Map<String, String> reasonsByUser = new HashMap<>();
+    sumBytesByUser(retainedRuns)
+        .forEach(
+            (user, userBytes) -> {
+              long quotaBytes =
+                  users.getOrDefault(user, User.getDefaultInstance()).getMaxStoredBytes();
+              if (quotaBytes > 0 && userBytes > quotaBytes) {
+                reasonsByUser.put(user, describeExcess("user " + user, userBytes, quotaBytes));
+              }
+            });
+    return new SubmissionRefusals(reasonsByUser, Optional.empty(), Set.of());
   }
 
   /** Returns whether the target would be exceeded even if nobody held over {@code userBytes}. */

@@ -1,8 +1,10 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.freezeframe.coordinator.control.ClusterView;
+import dev.freezeframe.coordinator.control.SubmissionRefusals;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Epoch;
@@ -106,9 +108,19 @@ final class RetentionEnforcer {
             heapBytesByRun,
             heapBytesByRun,
             OptionalLong.of(nowNanos)));
-    budgets.addAll(auditor.createBudgets(cluster));
-    return planner.planRetention(
-        cluster.runs(), heldRuns, budgets, context.ports().getWallTimeMs(), nowNanos);
+    Map<DiskUsage.Resource, RetentionBudget> workerBudgets = auditor.createBudgets(cluster);
+    budgets.addAll(workerBudgets.values());
+    RetentionPlanner.Plan plan =
+        planner.planRetention(
+            cluster.runs(), heldRuns, budgets, context.ports().getWallTimeMs(), nowNanos);
+    List<RunHeader> retainedRuns =
+        new ArrayList<>(cluster.runs().stream().filter(RunStates::isFinished).toList());
+    retainedRuns.removeAll(Set.copyOf(plan.expiredRuns()));
+    SubmissionRefusals quotaRefusals =
+        requireNonNull(workerBudgets.get(DiskUsage.Resource.DISKS))
+            .planQuotaRefusals(retainedRuns, context.coordinator().getUsers());
+    return new RetentionPlanner.Plan(
+        plan.expiredRuns(), plan.refusals().combineRefusals(quotaRefusals));
   }
 
   private CompletableFuture<?> deleteRun(RunHeader run) {

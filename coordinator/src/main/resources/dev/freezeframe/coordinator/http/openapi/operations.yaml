@@ -26,6 +26,7 @@ operations:
       idle_timeout_ms: {type: integer, default: 3600000, description: An open run is cancelled after running for this long with nothing to execute.}
       idempotency_key: {description: A second submission by this user with the same key returns the first run.}
       no_cache: {type: boolean, default: false, description: Neither use the action cache nor add to it.}
+      priority: {enum: [low, normal, high], default: normal}
       co_owner: {description: Another user who may cancel and delete the run. Repeatable.}
       sources: {description: The ID of the upload that holds the plan's sources.}
     request:
@@ -433,6 +434,13 @@ operations:
     query:
       command_id: {description: A repeated request with the same ID takes effect once.}
     request: cluster.TokenRequest
+    reply: cluster.TokenInfo
+  PUT /v1/tokens/{name}/quota:
+    id: setQuota
+    summary: Replaces a user's quota.
+    query:
+      command_id: {description: A repeated request with the same ID takes effect once.}
+    request: cluster.Quota
     reply: cluster.TokenInfo
   DELETE /v1/tokens/{name}:
     id: revokeToken
