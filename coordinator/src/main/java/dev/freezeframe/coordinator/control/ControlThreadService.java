@@ -271,7 +271,7 @@ final class ControlThreadService implements CoordinatorService {
   public CompletableFuture<?> releaseWorkers(List<Incarnation> workers) {
     return callLeader(
         leader -> {
-          workers.forEach(leader.sessions::releaseWorker);
+          leader.departures.releaseWorkers(workers);
           return workers;
         });
   }

@@ -36,6 +36,7 @@ final class Leader {
   final Leases leases;
   final DirectiveTracker directives = new DirectiveTracker();
   final FreezeTracker freezes;
+  final Departures departures;
   final RunWaiters waiters;
   final UnconfirmedRuns unconfirmedRuns;
   final IdleRunExpiry idleRuns;
@@ -66,6 +67,7 @@ final class Leader {
         new Sessions(term, cluster, proposals, ports::sendToWorker, ports::confirmLeadership);
     freezes = new FreezeTracker(cluster, proposals, thread, this::isReachable);
     pauseExpiry = new PauseExpiry(proposals, thread, ports::getWallTimeMs);
+    departures = new Departures(cluster, sessions, freezes, thread);
     waiters = new RunWaiters(cluster, thread);
     unconfirmedRuns = new UnconfirmedRuns(thread);
     idleRuns = new IdleRunExpiry(proposals, thread);

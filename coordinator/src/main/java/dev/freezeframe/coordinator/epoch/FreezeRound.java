@@ -148,6 +148,13 @@ final class FreezeRound {
     return isComplete() && unreplicatedWorkers.isEmpty();
   }
 
+  /** Returns whether a part of the cut that {@code worker} has acknowledged has no other copy. */
+  boolean hasPendingCopy(WorkerId worker) {
+    return run.getPlacements(worker).entrySet().stream()
+        .map(placed -> findAcknowledgement(placed.getKey(), placed.getValue()))
+        .anyMatch(acknowledgement -> acknowledgement != null && acknowledgement.getCopyPending());
+  }
+
   boolean isWaitingFor(WorkerId worker) {
     return incompleteWorkers.contains(worker);
   }

@@ -294,6 +294,19 @@ public final class FreezeTracker implements StateListener {
     return unreachable;
   }
 
+  /** Returns whether {@code worker} has an attempt of a paused run with channels. */
+  public boolean hasFrozenChannels(WorkerId worker) {
+    return pauses.keySet().stream()
+        .anyMatch(run -> run.getGraph().hasChannels() && run.getWorkers().contains(worker));
+  }
+
+  /** Returns whether {@code worker} has the only copy of a part of any cut. */
+  public boolean hasPendingCopy(WorkerId worker) {
+    return pauses.values().stream()
+        .flatMap(pause -> pause.round.stream())
+        .anyMatch(round -> round.hasPendingCopy(worker));
+  }
+
   private Optional<FreezeRound> findRound(Run run) {
     return Optional.ofNullable(pauses.get(run)).flatMap(pause -> pause.round);
   }

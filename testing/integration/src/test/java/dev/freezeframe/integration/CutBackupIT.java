@@ -10,6 +10,7 @@ import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -56,6 +57,25 @@ class CutBackupIT {
 
     waitUntil("the cut is replicated", () -> run.getStatus().path("cut_replicated").asBoolean());
     cluster.killNode(owner);
+    expectCompleteCut(run, 40);
+  }
+
+  @Test
+  void leavingWorkerWaitsForTheCopyOfItsPart() throws InterruptedException {
+    TaskProbe probe = cluster.createProbe();
+    TestRun run = submitSender(probe, 40, 100_000);
+    String owner = run.getTask("sender").path("worker").asText();
+    String peer = owner.equals("worker-1") ? "worker-2" : "worker-1";
+    cluster.suspendNode(peer);
+    sendMessages(probe);
+    assertThat(run.pauseThroughApi().cutReplicated()).isFalse();
+
+    cluster.getProcess(owner).destroy();
+    // Without a copy to wait for, the worker exits within this time.
+    Thread.sleep(Duration.ofSeconds(3));
+    cluster.resumeNode(peer);
+    cluster.terminateNode(owner);
+
     expectCompleteCut(run, 40);
   }
 
