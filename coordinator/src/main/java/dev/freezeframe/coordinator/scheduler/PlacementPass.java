@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * Offers the free slots to the runs in the order of {@link FairQueue}. {@link WorkerClaims} keeps
@@ -39,7 +38,7 @@ final class PlacementPass {
                 ? WorkerPool.Scope.CAPACITY_INCREASED
                 : WorkerPool.Scope.AVAILABLE;
         if (placer.placeFirstTask(schedule, queue, scope)) {
-          schedule.starvationStartNanos = OptionalLong.empty();
+          loans.recordPlacement(schedule);
           return;
         }
         exhaustedScope = Optional.of(scope).filter(_ -> schedule.lacksOnlyCapacity(queue));

@@ -35,6 +35,9 @@ final class SlotLoans {
   private final RunSchedule.Timers timers;
   private final LongSupplier clockNanos;
 
+  /** When any run last got a free slot. */
+  private long lastPlacementNanos;
+
   SlotLoans(
       WorkerPool workers,
       TaskPlacer placer,
@@ -46,6 +49,13 @@ final class SlotLoans {
     this.assignments = assignments;
     this.timers = timers;
     this.clockNanos = clockNanos;
+    this.lastPlacementNanos = clockNanos.getAsLong();
+  }
+
+  /** Records that the run has got a free slot. */
+  void recordPlacement(RunSchedule schedule) {
+    schedule.starvationStartNanos = OptionalLong.empty();
+    lastPlacementNanos = clockNanos.getAsLong();
   }
 
   /** Takes the running runs that had ready tasks before the free slots were offered to them. */
@@ -76,7 +86,8 @@ final class SlotLoans {
       return false;
     }
     if (borrower.starvationStartNanos.isEmpty()) {
-      beginDelay(borrower);
+      // If no slot has become free for long, waiting for one is futile.
+      beginDelay(borrower, lastPlacementNanos);
     }
     if (clockNanos.getAsLong() - borrower.starvationStartNanos.getAsLong()
         < STARVATION_DELAY.toNanos()) {
@@ -88,15 +99,18 @@ final class SlotLoans {
             requirements, candidate -> canLend(lender, candidate, requirements));
     if (worker.isEmpty()) {
       // The search has visited every worker, which not every pass may do.
-      beginDelay(borrower);
+      beginDelay(borrower, clockNanos.getAsLong());
     }
     return worker.isPresent()
         && placer.placeWithCyclePeers(borrower, task.getAsInt(), worker.get());
   }
 
-  private void beginDelay(RunSchedule borrower) {
-    borrower.starvationStartNanos = OptionalLong.of(clockNanos.getAsLong());
-    timers.schedule(STARVATION_DELAY, () -> {});
+  private void beginDelay(RunSchedule borrower, long startNanos) {
+    borrower.starvationStartNanos = OptionalLong.of(startNanos);
+    Duration remaining = STARVATION_DELAY.minusNanos(clockNanos.getAsLong() - startNanos);
+    if (remaining.isPositive()) {
+      timers.schedule(remaining, () -> {});
+    }
   }
 
   /** A task that waits for the holders of its inputs borrows only once that wait has ended. */

@@ -43,6 +43,10 @@ final class SimulatedClient {
   static final Duration COMMAND_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Changes the options of each submission. */
+  Consumer<RunCreated.Builder> optionsEditor = _ -> {};
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final Simulation simulation;
@@ -65,7 +69,9 @@ final class SimulatedClient {
   PendingReply<String> submitRun(Workload workload, WorkflowPlan plan) {
     String key = createRequestId();
     simulation.state.addWorkload(key, workload);
-    RunCreated options = workload.options().toBuilder().setIdempotencyKey(key).build();
+    RunCreated.Builder edited = workload.options().toBuilder().setIdempotencyKey(key);
+    optionsEditor.accept(edited);
+    RunCreated options = edited.build();
     return new Call<>(service -> service.submitRun(plan, options), _ -> {}).start();
   }
 

@@ -58,6 +58,9 @@ public final class SimulatorMain implements Callable<Integer> {
       description = "Add slow machines, and random moves and duplicates.")
   boolean speculation;
 
+  @Option(names = "--sharing", description = "Add random priorities, users and quotas.")
+  boolean sharing;
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new SimulatorMain())
@@ -86,6 +89,9 @@ public final class SimulatorMain implements Callable<Integer> {
                 : new RandomScenario(seed, interceptor, contention);
     if (speculation) {
       RandomSpeculation.addTo(scenario);
+    }
+    if (sharing) {
+      RandomSharing.addTo(scenario);
     }
     if (trace) {
       scenario.enableTrace(System.out::println);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Priorities, fair shares, quotas and loans, on three machines with four slots each. */
 final class SharingTest {
   private static final int TASK_COUNT = 150;
+  private static final int SEED_COUNT = 20;
 
   private final Scenario cluster = new Scenario(new ClusterShape(3, 3, 4, false), Interceptor.NONE);
   private final Simulation simulation = cluster.simulation;
@@ -97,6 +98,7 @@ final class SharingTest {
     simulation.runFor(Duration.ofMillis(2500));
 
     assertThat(build.getHeader().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
+    assertThat(build.getTask(0).getCurrent().getAssignedAtRunningTimeMs()).isLessThan(100);
     assertThat(nightly.getAttemptNumbers()).containsOnly(1);
   }
 
@@ -146,6 +148,14 @@ final class SharingTest {
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(build.getTask(0).getPhase()).isEqualTo(TaskState.Phase.PENDING);
+  }
+
+  @Test
+  void runsFinishUnderRandomFaultsPrioritiesAndQuotas() {
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      assertThat(RandomSharing.addTo(new RandomScenario(seed, Interceptor.NONE)).run())
+          .containsKey("run states entered: RUNNING");
+    }
   }
 
   private Scenario startRun(String user, int taskSeconds) {
