@@ -157,7 +157,14 @@ final class TaskPlacer {
 
   boolean placeChosenTask(RunSchedule schedule, ReadyQueue queue, WorkerId worker) {
     OptionalInt task = queue.chooseTask(workers.getMachine(worker));
-    return task.isPresent() && placeWithCyclePeers(schedule, task.getAsInt(), worker);
+    if (task.isPresent() && placeWithCyclePeers(schedule, task.getAsInt(), worker)) {
+      return true;
+    }
+    // The chosen task's cycle may wait for resources that only the first task's end frees.
+    OptionalInt firstTask = queue.findFirstUnrestrictedTask();
+    return firstTask.isPresent()
+        && !firstTask.equals(task)
+        && placeWithCyclePeers(schedule, firstTask.getAsInt(), worker);
   }
 
   boolean placeWithCyclePeers(RunSchedule schedule, int task, WorkerId worker) {

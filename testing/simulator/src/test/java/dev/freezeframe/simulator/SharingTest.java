@@ -158,6 +158,14 @@ final class SharingTest {
     }
   }
 
+  /** A free worker chose a task for its local inputs, whose cycle could not start. */
+  @Test
+  void blockedCycleDoesNotKeepTheFirstTaskOfItsQueueWaiting() {
+    var scenario = new RandomScenario(127, Interceptor.NONE, Contention.ALL);
+
+    assertThat(RandomSharing.addTo(scenario).run()).containsKey("run states entered: SUCCEEDED");
+  }
+
   private Scenario startRun(String user, int taskSeconds) {
     return startRun(user, RunPriority.RUN_PRIORITY_NORMAL, taskSeconds);
   }
