@@ -42,6 +42,24 @@ The tunnel costs a small call about 40 µs, and a large reply half of its rate. 
 `TunneledCallsTest` with 5,000 transports, run once: all connected and completed a call in 10.4 s, and in 9.0 s after a restart of the replica, which then held
 5,000 sockets. The handshakes of all 5,000 clients shared one thread, so these are upper bounds for the replica. A further call from each took 0.4 s in all.
 
+### With real replicas
+
+**Simulated** workers, with three replicas on the same eight cores of a shared machine. 10,000 workers joined, and each follower held 10,131 descriptors. The leader held 14,586, with its own calls.
+After the leader was killed, a run of 30,000 tasks was frozen in 13 s, at a load of 270.
+
+The freeze of 15,000 tasks on 1,000 workers, as p50 / maximum in ms, while other runs fetch specifications. The rows are in order of time, and the load is the machine's at the end.
+
+| | Load | Idle | Small specifications | Specifications of 100 kB |
+| --- | --- | --- | --- | --- |
+| Tunnel | 120 | 63 / 95 | 177 / 681 | 117 / 232 |
+| Separate connection | 127 | 75 / 109 | 192 / 467 | 127 / 400 |
+| Separate connection | 292 | 69 / 107 | 193 / 808 | 160 / 555 |
+| Tunnel, and the shares of users | 214 | 106 / 1,292 | 283 / 1,368 | 232 / 976 |
+| The same | 560 | 125 / 943 | 709 / 1,422 | 499 / 1,127 |
+| Separate connection | 152 | 68 / 136 | 152 / 445 | 138 / 578 |
+
+The two bad rows are bad even while no call is made, and their processes got about half as much CPU time per second, which suggests other work on those cores. That is not proven, so the comparison needs a quiet machine.
+
 ## What stands between 15,770 and 18,000
 
 Of 20,000 descriptors, 512 are reserved, 2,436 are for HTTP clients, 1,218 for the replica's own calls and 64 for those of other replicas.
