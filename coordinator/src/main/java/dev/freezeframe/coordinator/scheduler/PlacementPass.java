@@ -78,7 +78,6 @@ final class PlacementPass {
 
   void placeReadyTasks() {
     claims.releaseObsoleteClaims();
-    claims.placeClaimants(placer::placeChosenTask);
     List<RunSchedule> readyRuns = new ArrayList<>();
     for (RunSchedule schedule : schedules) {
       RunHeader header = schedule.getRun().getHeader();
@@ -95,6 +94,9 @@ final class PlacementPass {
         readyRuns.add(schedule);
       }
     }
+    claims.releaseOutrankedClaims(readyRuns);
+    claims.placeClaimants(placer::placeChosenTask);
+    readyRuns.removeIf(schedule -> !schedule.hasReadyTasks());
     if (workers.hasFreeCapacity() && !placeInTurns(readyRuns)) {
       return;
     }

@@ -5,10 +5,12 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -34,6 +36,9 @@ final class SlotLoans {
   private final AssignmentProposer assignments;
   private final RunSchedule.Timers timers;
   private final LongSupplier clockNanos;
+
+  /** The tasks for which a recent search has visited every worker in vain. */
+  private final Set<Requirements> unavailableRequirements = new HashSet<>();
 
   /** When any run last got a free slot. */
   private long lastPlacementNanos;
@@ -89,17 +94,19 @@ final class SlotLoans {
       // If no slot has become free for long, waiting for one is futile.
       beginDelay(borrower, lastPlacementNanos);
     }
-    if (clockNanos.getAsLong() - borrower.starvationStartNanos.getAsLong()
-        < STARVATION_DELAY.toNanos()) {
+    Requirements requirements = borrower.getRequirements(task.getAsInt());
+    if (unavailableRequirements.contains(requirements)
+        || clockNanos.getAsLong() - borrower.starvationStartNanos.getAsLong()
+            < STARVATION_DELAY.toNanos()) {
       return false;
     }
-    Requirements requirements = borrower.getRequirements(task.getAsInt());
     Optional<WorkerId> worker =
         workers.findOvercommittableWorker(
             requirements, candidate -> canLend(lender, candidate, requirements));
     if (worker.isEmpty()) {
-      // The search has visited every worker, which not every pass may do.
-      beginDelay(borrower, clockNanos.getAsLong());
+      // Hundreds of borrowers would repeat this search in every pass.
+      unavailableRequirements.add(requirements);
+      timers.schedule(STARVATION_DELAY, () -> unavailableRequirements.remove(requirements));
     }
     return worker.isPresent()
         && placer.placeWithCyclePeers(borrower, task.getAsInt(), worker.get());

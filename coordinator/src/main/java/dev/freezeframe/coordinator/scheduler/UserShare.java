@@ -29,7 +29,10 @@ final class UserShare {
     return usedMilliCpus + claimedMilliCpus;
   }
 
-  /** Returns how many more tasks the quota admits. A task that exceeds all of it runs alone. */
+  /**
+   * Returns how many more tasks the quota admits. The last one may exceed it, since small tasks
+   * would otherwise never leave enough of it for a large one.
+   */
   int countAdmittedTasks(Requirements requirements) {
     User limits = cluster.getUsers().get(user);
     if (limits == null || limits.getMaxSlots() == 0 || requirements.getMilliCpus() == 0) {
@@ -38,6 +41,6 @@ final class UserShare {
     long freeMilliCpus =
         (long) limits.getMaxSlots() * WorkerPool.MILLI_CPUS_PER_SLOT - usedMilliCpus;
     return Math.clamp(
-        freeMilliCpus / requirements.getMilliCpus(), usedMilliCpus == 0 ? 1 : 0, Integer.MAX_VALUE);
+        Math.ceilDiv(freeMilliCpus, requirements.getMilliCpus()), 0, Integer.MAX_VALUE);
   }
 }

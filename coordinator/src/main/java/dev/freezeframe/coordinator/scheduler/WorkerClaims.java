@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,13 @@ final class WorkerClaims {
       while (claimedWorkers.size() > keptCount) {
         releaseClaim(claimedWorkers.getLast());
       }
+    }
+
+    void releaseClaimsEligibleFor(Requirements requirements) {
+      claimedWorkers.stream()
+          .filter(worker -> workers.isEligible(worker, requirements))
+          .toList()
+          .forEach(this::releaseClaim);
     }
 
     private void releaseClaim(WorkerId worker) {
@@ -216,6 +224,20 @@ final class WorkerClaims {
               claimant.releaseClaims(startableCount);
               return startableCount == 0;
             });
+  }
+
+  /** Releases the claimed workers for which a task of a higher priority is waiting. */
+  void releaseOutrankedClaims(List<RunSchedule> readyRuns) {
+    for (Claimant claimant : claimants.values()) {
+      if (!claimant.claimedWorkers.isEmpty()) {
+        readyRuns.stream()
+            .filter(schedule -> FairQueue.comparePriorities(schedule, claimant.schedule) > 0)
+            .flatMap(schedule -> schedule.getQueues().stream().filter(schedule::lacksOnlyCapacity))
+            .map(queue -> queue.requirements)
+            .distinct()
+            .forEach(claimant::releaseClaimsEligibleFor);
+      }
+    }
   }
 
   private void checkProgress() {

@@ -291,6 +291,10 @@ final class WorkerPool {
   }
 
   /** Returns whether the worker would take the task if it were idle. */
+  boolean isEligible(WorkerId worker, Requirements requirements) {
+    return isEligible(getLoad(worker), requirements);
+  }
+
   private boolean isEligible(Load load, Requirements requirements) {
     return load.acceptsWork
         && load.meetsRequirements(requirements)

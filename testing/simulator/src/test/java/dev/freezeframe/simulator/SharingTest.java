@@ -76,6 +76,42 @@ final class SharingTest {
   }
 
   @Test
+  void smallTasksDoNotStarveALargeTaskOfTheSameQuota() {
+    setQuota("alice", 4);
+    Scenario small = cluster.createAnotherRun();
+    for (int task = 0; task < TASK_COUNT; task++) {
+      small.addTask(computeFor(2 + task % 3));
+    }
+    small.startRun(RunCreated.newBuilder().setUser("alice"));
+    Scenario large = cluster.createAnotherRun();
+    large.addTask(computeFor(1)).setRequirements(Requirements.newBuilder().setMilliCpus(4000));
+    large.startRun(RunCreated.newBuilder().setUser("alice"));
+
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(large.getHeader().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
+  }
+
+  @Test
+  void claimOfALowerPriorityDoesNotKeepSlotsFromAHigherOne() {
+    Scenario occupant = cluster.createAnotherRun();
+    for (int task = 0; task < 3; task++) {
+      occupant.addTask(computeFor(3600));
+    }
+    occupant.startRun(RunCreated.newBuilder().setUser("carol"));
+    Scenario low = cluster.createAnotherRun();
+    for (int task = 0; task < 3; task++) {
+      low.addTask(computeFor(3600)).setRequirements(Requirements.newBuilder().setMilliCpus(4000));
+    }
+    low.startRun(RunCreated.newBuilder().setUser("bob").setPriority(RunPriority.RUN_PRIORITY_LOW));
+
+    Scenario normal = startRun("alice", 3600);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(countAssignedTasks(normal)).isEqualTo(9);
+  }
+
+  @Test
   void receiverGivesItsQuotaToItsSender() {
     setQuota("alice", 1);
     Scenario run = cluster.createAnotherRun();
@@ -85,6 +121,45 @@ final class SharingTest {
     run.startRun(RunCreated.newBuilder().setUser("alice"));
 
     assertThat(run.finishRun()).containsOnly(1);
+  }
+
+  @Test
+  void pausedRunGivesItsQuotaToAnotherRunOfItsUser() {
+    setQuota("alice", 2);
+    Scenario first = startRun("alice", 3600);
+    Scenario second = startRun("alice", 3600);
+    assertThat(countAssignedTasks(second)).isZero();
+
+    first.freezeRun();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(countAssignedTasks(second)).isEqualTo(2);
+  }
+
+  @Test
+  void loansStayWithinTheQuota() {
+    setQuota("alice", 2);
+    startRun("nightly", 3600);
+    Scenario build = startRun("alice", 3600);
+
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(countAssignedTasks(build)).isEqualTo(2);
+  }
+
+  @Test
+  void runThatMatchesNoWorkerDoesNotKeepAnotherFromBorrowing() {
+    startRun("nightly", 3600);
+    Scenario unmatched = cluster.createAnotherRun();
+    unmatched
+        .addTask(computeFor(1))
+        .setRequirements(Requirements.newBuilder().setMilliCpus(1000).putLabels("gpu", "none"));
+    unmatched.startRun(RunCreated.newBuilder().setUser("bob"));
+    Scenario build = startRun("alice", 3600);
+
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(countAssignedTasks(build)).isEqualTo(3);
   }
 
   @Test
