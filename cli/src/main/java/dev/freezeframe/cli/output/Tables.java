@@ -12,6 +12,7 @@ import dev.freezeframe.api.run.ArtifactInfo;
 import dev.freezeframe.api.run.ArtifactList;
 import dev.freezeframe.api.run.FreezeTimingInfo;
 import dev.freezeframe.api.run.HistoryEntry;
+import dev.freezeframe.api.run.PausedRun;
 import dev.freezeframe.api.run.RunHistory;
 import dev.freezeframe.api.run.RunList;
 import dev.freezeframe.api.run.RunSummary;
@@ -26,9 +27,11 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The tables that one-shot commands and the interactive debugger share. */
 public final class Tables {
@@ -47,7 +50,10 @@ public final class Tables {
             "SUBMITTED",
             "USER",
             "PRIORITY",
-            "PAUSED BY");
+            "PAUSED BY",
+            "PAUSE");
+    Map<String, String> pausesByRun =
+        runs.pausedRuns().stream().collect(Collectors.toMap(PausedRun::run, Tables::describePause));
     for (RunSummary run : runs.runs()) {
       table.addRow(
           run.run(),
@@ -59,9 +65,18 @@ public final class Tables {
           formatTime(run.submitTime()),
           run.submittedBy(),
           run.priority(),
-          run.pausedBy());
+          run.pausedBy(),
+          pausesByRun.get(run.run()));
     }
     return table.formatLines();
+  }
+
+  private static String describePause(PausedRun paused) {
+    return "%s, attempts: %d, reserved memory: %s"
+        .formatted(
+            Units.formatMs(paused.durationMs()),
+            paused.attemptCount(),
+            Units.formatBytes(paused.memoryBytes()));
   }
 
   public static List<String> formatHistory(RunHistory history) {

@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.api.run.PausedRun;
 import dev.freezeframe.coordinator.applier.RecordCosts;
 import dev.freezeframe.coordinator.applier.RestartManager;
 import dev.freezeframe.coordinator.state.ClusterState;
@@ -10,15 +11,18 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.ControlThread;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PauseDetails;
 import dev.freezeframe.protocol.PlanRevised;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskAppended;
+import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.User;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerId;
@@ -265,6 +269,29 @@ final class ControlThreadService implements CoordinatorService {
                 cluster.getRuns().stream().map(Run::getHeader).toList(),
                 leader.sessions.listLeavingWorkers(),
                 leader.scheduler.describeAvoidedMachines()));
+  }
+
+  @Override
+  public CompletableFuture<List<PausedRun>> listPausedRuns() {
+    return callLeader(
+        leader ->
+            cluster.getActiveRuns().stream()
+                .filter(run -> run.getHeader().hasPause() && !RunStates.isFinished(run.getHeader()))
+                .map(run -> describePausedRun(leader, run))
+                .toList());
+  }
+
+  private PausedRun describePausedRun(Leader leader, Run run) {
+    PauseDetails pause = run.getHeader().getPause();
+    return new PausedRun(
+        run.getId(),
+        pause.getUser(),
+        Math.max(
+            0,
+            ports.getWallTimeMs()
+                - run.createView().getEvent(new Epoch(pause.getFirstEpoch())).getTimeMs()),
+        run.getTaskCounts().getOrDefault(TaskState.Phase.ASSIGNED, 0),
+        leader.scheduler.getReservedMemoryBytes(run));
   }
 
   @Override

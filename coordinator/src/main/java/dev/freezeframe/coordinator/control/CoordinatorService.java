@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.api.run.PausedRun;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.EpochCommand;
@@ -110,6 +111,8 @@ public interface CoordinatorService {
   CompletableFuture<List<RunView>> takeUnconfirmedRuns();
 
   CompletableFuture<ClusterView> getCluster();
+
+  CompletableFuture<List<PausedRun>> listPausedRuns();
 
   /** Tells leaving workers that they may exit. */
   CompletableFuture<?> releaseWorkers(List<Incarnation> workers);

@@ -102,6 +102,7 @@ final class RunSchedule {
   private boolean isClosed;
   private long usedMilliCpus;
   private long claimedMilliCpus;
+  private long reservedMemoryBytes;
 
   RunSchedule(
       Run run,
@@ -187,6 +188,10 @@ final class RunSchedule {
   /** Returns the CPUs that count toward the run's fair share. */
   long getChargedMilliCpus() {
     return usedMilliCpus + claimedMilliCpus;
+  }
+
+  long getReservedMemoryBytes() {
+    return reservedMemoryBytes;
   }
 
   void changeClaimCount(ReadyQueue queue, long change) {
@@ -377,6 +382,7 @@ final class RunSchedule {
     long change = usage.milliCpus() - reservation.usage().milliCpus();
     usedMilliCpus += change;
     user.changeUsedMilliCpus(change);
+    reservedMemoryBytes += usage.memoryBytes() - reservation.usage().memoryBytes();
     workers.changeUsage(reservation.worker(), reservation.usage(), usage);
   }
 

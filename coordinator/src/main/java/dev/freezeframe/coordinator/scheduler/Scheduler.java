@@ -374,6 +374,11 @@ public final class Scheduler implements StateListener, SessionListener {
         : SchedulingView.EMPTY;
   }
 
+  public long getReservedMemoryBytes(Run run) {
+    RunSchedule schedule = schedules.get(run);
+    return schedule != null ? schedule.getReservedMemoryBytes() : 0;
+  }
+
   /** See {@link RunSchedule#hasDelayedTask}. */
   public boolean hasDelayedTask(Run run, BitSet tasks) {
     RunSchedule schedule = schedules.get(run);

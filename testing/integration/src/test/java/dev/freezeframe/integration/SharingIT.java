@@ -1,10 +1,12 @@
 package dev.freezeframe.integration;
 
 import static dev.freezeframe.fixture.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -75,6 +77,32 @@ class SharingIT {
         .hasMessageContainingAll("the finished runs of user bob", "the limit of 102400");
     small.submit().waitUntilSucceeded();
     assertThat(run.downloadArtifacts().resolve("data")).hasSize(1_000_000);
+  }
+
+  @Test
+  void listAndMetricsShowWhatAPausedRunHolds() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("finished", "true").memory("16MiB");
+    workflow
+        .addTask("frozen", probe.createCommand("echo >> $PROBE/starts; wait_for_gate end"))
+        .memory("64MiB")
+        .needs("finished");
+    TestRun run = workflow.submit();
+    probe.waitForLines("starts", 1);
+    run.pause();
+
+    assertThat(cluster.getCli().run("list").expectSuccess().stdout())
+        .contains("attempts: 1, reserved memory: 64");
+    assertThat(cluster.getClient().getConnection().send(ApiCall.get("/metrics")))
+        .asString(UTF_8)
+        .contains(
+            "freezeframe_pause_seconds{run=\"" + run.id() + "\",user=\"admin\"}",
+            "freezeframe_pause_memory_bytes{run=\"" + run.id() + "\",user=\"admin\"} 6.7108864E7");
+
+    run.resume();
+    assertThat(cluster.runJson("list").path("paused_runs")).isEmpty();
+    probe.openGate("end");
+    run.waitUntilSucceeded();
   }
 
   private TestWorkflow createGatedWorkflow() {

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.http.metrics;
 
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.cluster.NodeInfo;
+import dev.freezeframe.api.run.PausedRun;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.coordinator.control.ClusterView;
@@ -20,12 +21,14 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -79,7 +82,32 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
             "Tasks of unfinished runs by state.",
             TaskStatus.values(),
             countTasks(reports)));
+    List<PausedRun> pausedRuns = findResult(service.listPausedRuns()).orElse(List.of());
+    gauges.add(
+        createPauseGauge(
+            "freezeframe_pause_seconds",
+            "The time since the pause of a run began.",
+            pausedRuns,
+            paused -> Duration.ofMillis(paused.durationMs()).toSeconds()));
+    gauges.add(
+        createPauseGauge(
+            "freezeframe_pause_memory_bytes",
+            "Memory that the attempts of a paused run have reserved.",
+            pausedRuns,
+            PausedRun::memoryBytes));
     return gauges;
+  }
+
+  private static GaugeSnapshot createPauseGauge(
+      String name, String help, List<PausedRun> pausedRuns, ToLongFunction<PausedRun> value) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+    for (PausedRun paused : pausedRuns) {
+      gauge.dataPoint(
+          createPoint(
+              Labels.of("run", paused.run(), "user", paused.pausedBy()),
+              value.applyAsLong(paused)));
+    }
+    return gauge.build();
   }
 
   /** A drained machine is expected to go down, perhaps permanently, which must raise no alert. */

@@ -53,7 +53,7 @@ final class RunListRoute implements RouteGroup {
         runs.add(RunDocuments.summarizeRun(header, plan, System.currentTimeMillis()));
       }
     }
-    exchange.sendJson(new RunList(runs));
+    exchange.sendJson(new RunList(runs, Futures.await(service.listPausedRuns())));
   }
 
   /** Leaves out a run that is deleted meanwhile. Run IDs are never reused. */
