@@ -94,7 +94,8 @@ public final class Invocation {
                     submit.onFailure() == OnFailure.HOLD ? OnFailure.HOLD : OnFailure.CONTINUE,
                     null,
                     /* noCache= */ false,
-                    submit.coOwners()),
+                    submit.coOwners(),
+                    submit.priority()),
                 IDLE_TIMEOUT);
     try {
       if (submit.onFailure() == OnFailure.FREEZE) {

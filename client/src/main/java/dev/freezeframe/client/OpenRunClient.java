@@ -27,7 +27,10 @@ public final class OpenRunClient {
     return openRun(settings, new SubmitOptions(false, onFailure, null), idleTimeout);
   }
 
-  /** Like the other overload, with the pause, failure policy and co-owners of {@code options}. */
+  /**
+   * Like the other overload, with the pause, failure policy, co-owners and priority of {@code
+   * options}.
+   */
   public RunStatus openRun(WorkflowSettings settings, SubmitOptions options, Duration idleTimeout) {
     WorkflowPlan plan = WorkflowPlan.newBuilder().setSettings(settings).build();
     ApiCall call = ApiCall.post("/v1/runs");
@@ -37,6 +40,7 @@ public final class OpenRunClient {
             .withQuery("paused", options.paused())
             .withQuery("idle_timeout_ms", idleTimeout.toMillis())
             .withQuery("on_failure", options.onFailure())
+            .withQuery("priority", options.priority())
             .withQuery("idempotency_key", UUID.randomUUID())
             .withBody(MediaTypes.PROTOBUF, plan.toByteArray()),
         RunStatus.class);

@@ -2,6 +2,7 @@ package dev.freezeframe.cli.run;
 
 import dev.freezeframe.api.breakpoint.BreakpointRequest;
 import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.Priority;
 import dev.freezeframe.api.run.SubmitOptions;
 import dev.freezeframe.bazel.BuildOptions;
 import dev.freezeframe.cli.command.CommandException;
@@ -36,6 +37,12 @@ final class BazelOptions {
       description = "Let this user cancel and delete the run too. Repeatable.")
   List<String> coOwners = new ArrayList<>();
 
+  @Option(
+      names = "--priority",
+      paramLabel = "low|normal|high",
+      description = "Free slots go to the runs of the highest priority. Default: normal.")
+  Priority priority = Priority.NORMAL;
+
   BuildOptions toBuildOptions(String runName) {
     if (onFailure == OnFailure.STOP) {
       throw CommandException.forInvalidInput(
@@ -43,7 +50,8 @@ final class BazelOptions {
     }
     return new BuildOptions(
         runName,
-        new SubmitOptions(paused, onFailure, null, /* noCache= */ false, List.copyOf(coOwners)),
+        new SubmitOptions(
+            paused, onFailure, null, /* noCache= */ false, List.copyOf(coOwners), priority),
         breakpointGlobs.stream().map(glob -> BreakpointRequest.of(glob, "before")).toList());
   }
 }

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.cluster.UserRole;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.run.OnFailure;
+import dev.freezeframe.api.run.Priority;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.run.SubmitOptions;
@@ -49,6 +50,16 @@ class OpenRunRoutesTest {
           client.getConnection().send(ApiCall.get("/v1/runs/{run}/" + route, run), JsonNode.class);
       assertThat(reply.isObject()).as(route).isTrue();
     }
+  }
+
+  @Test
+  void openRunHasTheRequestedPriority() {
+    var options = new SubmitOptions(false, OnFailure.STOP, null, false, List.of(), Priority.LOW);
+
+    openRuns.openRun(
+        WorkflowSettings.newBuilder().setName("low").build(), options, Duration.ofHours(1));
+
+    assertThat(client.listRuns().runs().getLast().priority()).isEqualTo(Priority.LOW);
   }
 
   @Test
