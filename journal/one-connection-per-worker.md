@@ -58,7 +58,15 @@ The freeze of 15,000 tasks on 1,000 workers, as p50 / maximum in ms, while other
 | The same | 560 | 125 / 943 | 709 / 1,422 | 499 / 1,127 |
 | Separate connection | 152 | 68 / 136 | 152 / 445 | 138 / 578 |
 
-The two bad rows are bad even while no call is made, and their processes got about half as much CPU time per second, which suggests other work on those cores. That is not proven, so the comparison needs a quiet machine.
+The two bad rows are bad even while no call is made, and their processes got about half as much CPU time per second, which suggests other work on those cores. A machine with 32 idle cores confirmed that. These are
+three alternating runs of `benchmarks/run coordinator --pauses 100 --builds 3 --cycles 0` with 2,000 simulated workers, in ms. The tunnel's side also has the shares of users.
+
+| | Separate connection | Tunnel |
+| --- | --- | --- |
+| Freeze of 30,000 tasks, p50 | 42, 38, 37 | 38, 40, 39 |
+| The same, p99 | 88, 71, 82 | 85, 73, 71 |
+| Another run's slowest command while 30,000 specifications are fetched | 172, 156, 130 | 112, 143, 121 |
+| Its p99 during builds | 78, 91, 85 | 95, 81, 97 |
 
 ## What stands between 15,770 and 18,000
 

@@ -34,3 +34,13 @@ The loan's delay of 200 ms was most of the difference between the first two rows
 
 Random quotas in the simulator (`--sharing --contention all`, seed 127) exposed a deadlock that needs no quota. A free worker chose a task for its local inputs, that task's cycle lacked a pool slot, and the
 first task of the queue, which the slot's holder waited for, was never tried.
+
+A review then found these, each with a test in `SharingTest` unless stated:
+
+- A task started only if all of it fitted into the quota, and nothing claimed the quota, so one run's small tasks starved another's task of four CPUs for as long as they lasted.
+  A task now starts while any of the quota is left. That also replaced the special case of a task that exceeds the whole quota.
+- Claims were served before the turns, so a `low` run with large tasks kept nine of twelve slots idle while a `normal` run waited. A claim now yields to a higher priority that could use the worker.
+- Each borrower searched all workers five times a second once every loan was taken. Borrowers with equal requirements now share a failed search. This was found by reading, and not timed.
+- The client of open runs dropped the priority (`OpenRunRoutesTest`).
+
+On 32 idle cores with 5,000 **simulated** workers, the short build took 38 ms at the median and at most 216 ms on the idle cluster, and 38 and 240 ms beside endless tasks in every slot (20 builds each).
