@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.control;
 
-import dev.freezeframe.api.run.PausedRun;
 import dev.freezeframe.coordinator.applier.RecordCosts;
 import dev.freezeframe.coordinator.applier.RestartManager;
 import dev.freezeframe.coordinator.state.ClusterState;
@@ -272,7 +271,7 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   @Override
-  public CompletableFuture<List<PausedRun>> listPausedRuns() {
+  public CompletableFuture<List<PauseReport>> listPausedRuns() {
     return callLeader(
         leader ->
             cluster.getActiveRuns().stream()
@@ -281,9 +280,9 @@ final class ControlThreadService implements CoordinatorService {
                 .toList());
   }
 
-  private PausedRun describePausedRun(Leader leader, Run run) {
+  private PauseReport describePausedRun(Leader leader, Run run) {
     PauseDetails pause = run.getHeader().getPause();
-    return new PausedRun(
+    return new PauseReport(
         run.getId(),
         pause.getUser(),
         Math.max(

@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.control;
 
-import dev.freezeframe.api.run.PausedRun;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.EpochCommand;
@@ -112,7 +111,7 @@ public interface CoordinatorService {
 
   CompletableFuture<ClusterView> getCluster();
 
-  CompletableFuture<List<PausedRun>> listPausedRuns();
+  CompletableFuture<List<PauseReport>> listPausedRuns();
 
   /** Tells leaving workers that they may exit. */
   CompletableFuture<?> releaseWorkers(List<Incarnation> workers);

@@ -4,8 +4,10 @@ import dev.freezeframe.api.Json;
 import dev.freezeframe.api.run.ArtifactInfo;
 import dev.freezeframe.api.run.ArtifactList;
 import dev.freezeframe.api.run.HistoryEntry;
+import dev.freezeframe.api.run.PausedRun;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunSummary;
+import dev.freezeframe.coordinator.control.PauseReport;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.storage.FinalOutputs;
@@ -46,6 +48,11 @@ public final class RunDocuments {
         header.hasPause() ? header.getPause().getUser() : null,
         plan.taskCount(),
         RunPriorities.toPriority(header.getPriority()));
+  }
+
+  public static PausedRun describePause(PauseReport pause) {
+    return new PausedRun(
+        pause.run(), pause.user(), pause.durationMs(), pause.attemptCount(), pause.memoryBytes());
   }
 
   public static RunState getState(RunHeader header) {

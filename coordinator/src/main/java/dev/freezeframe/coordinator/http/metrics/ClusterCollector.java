@@ -2,11 +2,11 @@ package dev.freezeframe.coordinator.http.metrics;
 
 import dev.freezeframe.api.Json;
 import dev.freezeframe.api.cluster.NodeInfo;
-import dev.freezeframe.api.run.PausedRun;
 import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.task.TaskStatus;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.control.PauseReport;
 import dev.freezeframe.coordinator.control.RunReport;
 import dev.freezeframe.coordinator.http.documents.NodeDocuments;
 import dev.freezeframe.coordinator.http.documents.RunDocuments;
@@ -82,7 +82,7 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
             "Tasks of unfinished runs by state.",
             TaskStatus.values(),
             countTasks(reports)));
-    List<PausedRun> pausedRuns = findResult(service.listPausedRuns()).orElse(List.of());
+    List<PauseReport> pausedRuns = findResult(service.listPausedRuns()).orElse(List.of());
     gauges.add(
         createPauseGauge(
             "freezeframe_pause_seconds",
@@ -94,18 +94,17 @@ record ClusterCollector(CoordinatorService service) implements MultiCollector {
             "freezeframe_pause_memory_bytes",
             "Memory that the attempts of a paused run have reserved.",
             pausedRuns,
-            PausedRun::memoryBytes));
+            PauseReport::memoryBytes));
     return gauges;
   }
 
   private static GaugeSnapshot createPauseGauge(
-      String name, String help, List<PausedRun> pausedRuns, ToLongFunction<PausedRun> value) {
+      String name, String help, List<PauseReport> pausedRuns, ToLongFunction<PauseReport> value) {
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
-    for (PausedRun paused : pausedRuns) {
+    for (PauseReport paused : pausedRuns) {
       gauge.dataPoint(
           createPoint(
-              Labels.of("run", paused.run(), "user", paused.pausedBy()),
-              value.applyAsLong(paused)));
+              Labels.of("run", paused.run(), "user", paused.user()), value.applyAsLong(paused)));
     }
     return gauge.build();
   }

@@ -53,7 +53,12 @@ final class RunListRoute implements RouteGroup {
         runs.add(RunDocuments.summarizeRun(header, plan, System.currentTimeMillis()));
       }
     }
-    exchange.sendJson(new RunList(runs, Futures.await(service.listPausedRuns())));
+    exchange.sendJson(
+        new RunList(
+            runs,
+            Futures.await(service.listPausedRuns()).stream()
+                .map(RunDocuments::describePause)
+                .toList()));
   }
 
   /** Leaves out a run that is deleted meanwhile. Run IDs are never reused. */
