@@ -15,6 +15,7 @@ import java.util.Set;
  * @param runs in order of submission
  * @param leavingWorkers workers that are about to exit
  * @param avoidedMachines why the scheduler avoids each of these machines
+ * @param workersLowOnDiskSpace workers that have less than half of their headroom free
  */
 public record ClusterView(
     Map<WorkerId, WorkerState> workers,
@@ -22,18 +23,19 @@ public record ClusterView(
     Set<MachineId> drainedMachines,
     List<RunHeader> runs,
     Set<WorkerId> leavingWorkers,
-    Map<MachineId, String> avoidedMachines) {
+    Map<MachineId, String> avoidedMachines,
+    Set<WorkerId> workersLowOnDiskSpace) {
   /** Describes a cluster in which every worker is in normal use. */
   public ClusterView(
       Map<WorkerId, WorkerState> workers,
       Set<WorkerId> reachableWorkers,
       Set<MachineId> drainedMachines,
       List<RunHeader> runs) {
-    this(workers, reachableWorkers, drainedMachines, runs, Set.of(), Map.of());
+    this(workers, reachableWorkers, drainedMachines, runs, Set.of(), Map.of(), Set.of());
   }
 
   public ClusterView withReachableWorkers(Set<WorkerId> reachable) {
     return new ClusterView(
-        workers, reachable, drainedMachines, runs, leavingWorkers, avoidedMachines);
+        workers, reachable, drainedMachines, runs, leavingWorkers, avoidedMachines, workersLowOnDiskSpace);
   }
 }

@@ -267,7 +267,8 @@ final class ControlThreadService implements CoordinatorService {
                 cluster.getDrainedMachines(),
                 cluster.getRuns().stream().map(Run::getHeader).toList(),
                 leader.sessions.listLeavingWorkers(),
-                leader.scheduler.describeAvoidedMachines()));
+                leader.scheduler.describeAvoidedMachines(),
+ leader.scheduler.listWorkersLowOnDiskSpace()));
   }
 
   @Override

@@ -408,6 +408,10 @@ public final class Scheduler implements StateListener, SessionListener {
     return health.describeAvoidedMachines();
   }
 
+  public Set<WorkerId> listWorkersLowOnDiskSpace() {
+    return workers.listWorkersLowOnDiskSpace();
+  }
+
   /** The smallest run goes first, so that it does not wait for a large one. */
   private void synchronizeSlice() {
     schedules.values().stream()

@@ -53,6 +53,9 @@ final class DiskUsage {
 
   private static final double MAX_FRACTION = 0.8;
 
+  /** The part of one worker's capacity that is worth an audit of its own. */
+  private static final double MIN_NOTABLE_FRACTION = 0.01;
+
   /** Further copies result from drains and outages, so they do not count toward a user's share. */
   private static final int CHARGED_COPY_COUNT = 2;
 
@@ -91,6 +94,20 @@ final class DiskUsage {
 
   void retainWorkers(Set<WorkerId> workerIds) {
     areSumsOutdated |= workers.keySet().retainAll(workerIds);
+  }
+
+  /** Returns the workers on which the attempts of {@code runIds} pin a notable share. */
+  List<WorkerId> listWorkersOccupiedBy(Set<String> runIds) {
+    return workers.values().stream()
+        .filter(
+            worker ->
+                worker.bytesByBundle().entrySet().stream()
+                        .filter(pin -> runIds.contains(GarbagePlanner.getOwnerId(pin.getKey())))
+                        .mapToLong(Map.Entry::getValue)
+                        .sum()
+                    > MIN_NOTABLE_FRACTION * (double) worker.capacityBytes())
+        .map(worker -> WorkerId.of(worker.incarnation()))
+        .toList();
   }
 
   /** Takes the run of each upload that no header lists. */

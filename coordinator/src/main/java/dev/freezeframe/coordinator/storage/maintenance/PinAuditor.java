@@ -1,7 +1,12 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
+import dev.freezeframe.protocol.RunHeader;
+import java.util.Comparator;
+import java.util.stream.Collectors;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
@@ -51,6 +56,11 @@ final class PinAuditor {
   private final List<DiskUsage> usages =
       Arrays.stream(DiskUsage.Resource.values()).map(DiskUsage::new).toList();
   private final Set<String> runsSinceSweep = new HashSet<>();
+  private Set<String> previousRunIds = Set.of();
+
+  /** The workers that have not been asked for their pins since a run was deleted. */
+  private final Set<WorkerId> workersWithGarbage = new HashSet<>();
+
   private long lastSweepNanos;
   private long finishedRunCountAtSweep;
 
@@ -85,6 +95,7 @@ final class PinAuditor {
     requestedWorkers.retainAll(cluster.workers().keySet());
     usages.forEach(usage -> usage.retainWorkers(cluster.workers().keySet()));
     requestSweepIfDue(cluster);
+    requestUrgentCollections(cluster);
     unresponsiveWorkers.retainAll(cluster.reachableWorkers());
     return MaintenanceContext.runAll(
             selectDueWorkers(cluster),
@@ -109,6 +120,9 @@ final class PinAuditor {
                         || requestedWorkers.contains(WorkerId.of(worker.getAddress())))
             .map(WorkerDescriptor::getAddress)
             .filter(worker -> !calledWorkers.contains(WorkerId.of(worker)))
+            .sorted(
+                Comparator.comparing(
+                    worker -> !cluster.workersLowOnDiskSpace().contains(WorkerId.of(worker))))
             .toList();
     return context.ports().sortByHealth(due).stream().limit(MAX_WORKERS_PER_PASS).toList();
   }
@@ -137,10 +151,27 @@ final class PinAuditor {
     }
   }
 
+  /**
+   * The next sweep of a large cluster can be minutes away. A worker does not wait for it if deleted
+   * runs occupy much of its space, or if it is low on space and may have any of their pins.
+   */
+  private void requestUrgentCollections(ClusterView cluster) {
+    Set<String> runIds = cluster.runs().stream().map(RunHeader::getId).collect(Collectors.toSet());
+    Set<String> deletedRunIds = Sets.difference(previousRunIds, runIds).immutableCopy();
+    previousRunIds = runIds;
+    if (!deletedRunIds.isEmpty()) {
+      workersWithGarbage.addAll(cluster.workers().keySet());
+      usages.forEach(usage -> requestedWorkers.addAll(usage.listWorkersOccupiedBy(deletedRunIds)));
+    }
+    workersWithGarbage.retainAll(cluster.workers().keySet());
+    requestedWorkers.addAll(Sets.intersection(cluster.workersLowOnDiskSpace(), workersWithGarbage));
+  }
+
   private CompletableFuture<Boolean> fetchInventory(WorkerAddress worker) {
     WorkerId id = WorkerId.of(worker);
     long requestNanos = context.thread().getNanoTime();
     requestedWorkers.remove(id);
+    workersWithGarbage.remove(id);
     calledWorkers.add(id);
     return callWorker(worker, "list pins", context.ports().listPins(worker))
         .thenApply(

@@ -1,5 +1,8 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
+import java.util.HashMap;
+import java.util.stream.IntStream;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,6 +52,7 @@ import org.junit.jupiter.api.Test;
 class StorageMaintenanceTest {
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
   private static final int TASK_COUNT = 20;
+  private static final long CAPACITY_BYTES = 1L << 40;
 
   private final ManualControlThread thread = new ManualControlThread();
   private final Map<WorkerId, WorkerState> workers = new LinkedHashMap<>();
@@ -59,18 +63,17 @@ class StorageMaintenanceTest {
   private final List<LogRecord> records = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
   private final CompletableFuture<List<RunView>> unconfirmedRuns = new CompletableFuture<>();
+  private final Set<WorkerId> workersLowOnDiskSpace = new HashSet<>();
+
+  /** By worker. It is the size of one bundle of the run. */
+  private final Map<String, Long> pinnedBytes = new HashMap<>();
+
   private RunView run = createRun();
+  private boolean isRunDeleted;
 
   @BeforeEach
   void startMaintenance() {
-    for (String id : List.of("a", "b", "c", "d")) {
-      WorkerDescriptor.Builder registration =
-          WorkerDescriptor.newBuilder()
-              .setIncarnation(createIncarnation(id))
-              .setAddress(WorkerAddress.newBuilder().setWorker(id).setMachine(id));
-      workers.put(new WorkerId(id), WorkerState.newBuilder().setRegistration(registration).build());
-      reachableWorkers.add(new WorkerId(id));
-    }
+    List.of("a", "b", "c", "d").forEach(this::addWorker);
     new StorageMaintenance(
             createCoordinator(),
             new MaintenanceSettings(RetentionConfig.DEFAULT, GRACE_PERIOD),
@@ -183,6 +186,48 @@ class StorageMaintenanceTest {
     assertThat(records).isNotEmpty().allMatch(LogRecord::hasArtifactsLost);
   }
 
+  @Test
+  void collectsALargeDeletedRunBeforeTheNextSweep() {
+    pinnedBytes.putAll(Map.of("worker-1", CAPACITY_BYTES / 10, "worker-1999", 1L));
+    growCluster();
+
+    isRunDeleted = true;
+    advanceSeconds(2);
+
+    assertThat(pinnedBytes).containsOnlyKeys("worker-1999");
+    advanceSeconds(120);
+    assertThat(pinnedBytes).isEmpty();
+  }
+
+  @Test
+  void collectsADeletedRunAsSoonAsAWorkerIsLowOnDiskSpace() {
+    growCluster();
+    // No audit has seen these pins.
+    pinnedBytes.putAll(Map.of("worker-1", CAPACITY_BYTES / 2, "worker-1999", CAPACITY_BYTES / 2));
+    isRunDeleted = true;
+    advanceSeconds(10);
+
+    workersLowOnDiskSpace.add(new WorkerId("worker-1999"));
+    advanceSeconds(2);
+
+    assertThat(pinnedBytes).containsOnlyKeys("worker-1");
+  }
+
+  /** Adds and audits so many workers that sweeps are 100 s apart. */
+  private void growCluster() {
+    IntStream.range(0, 2000).forEach(index -> addWorker("worker-" + index));
+    advanceSeconds(20);
+  }
+
+  private void addWorker(String id) {
+    WorkerDescriptor.Builder registration =
+        WorkerDescriptor.newBuilder()
+            .setIncarnation(createIncarnation(id))
+            .setAddress(WorkerAddress.newBuilder().setWorker(id).setMachine(id));
+    workers.put(new WorkerId(id), WorkerState.newBuilder().setRegistration(registration).build());
+    reachableWorkers.add(new WorkerId(id));
+  }
+
   private void advanceSeconds(int seconds) {
     thread.advanceTime(Duration.ofSeconds(seconds));
   }
@@ -207,7 +252,8 @@ class StorageMaintenanceTest {
                           Map.copyOf(workers),
                           Set.copyOf(reachableWorkers),
                           Set.copyOf(drainedMachines),
-                          List.of(run.header())));
+                          isRunDeleted ? List.of() : List.of(run.header()),
+                          Set.of(), Map.of(), Set.copyOf(workersLowOnDiskSpace)));
               case "getRun" -> completedFuture(run);
               case "takeUnconfirmedRuns" ->
                   requests.isEmpty() ? new CompletableFuture<>() : requests.remove();
@@ -255,7 +301,14 @@ class StorageMaintenanceTest {
   private final class Ports implements MaintenancePorts {
     @Override
     public CompletableFuture<PinInventory> listPins(WorkerAddress worker) {
-      return checkPins(worker, List.of());
+      PinInventory.Builder inventory =
+          PinInventory.newBuilder().setIncarnation(createIncarnation(worker.getWorker()));
+      Long sizeBytes = pinnedBytes.get(worker.getWorker());
+      if (sizeBytes != null) {
+        inventory.setCapacityBytes(CAPACITY_BYTES);
+        inventory.addPinsBuilder().setBundleId("r-1.0.1").setSizeBytes(sizeBytes);
+      }
+      return callWorker(worker, inventory.build());
     }
 
     @Override
@@ -273,6 +326,7 @@ class StorageMaintenanceTest {
 
     @Override
     public CompletableFuture<?> unpinBundles(WorkerAddress worker, PinInventory garbage) {
+      pinnedBytes.remove(worker.getWorker());
       return callWorker(worker, garbage);
     }
 
