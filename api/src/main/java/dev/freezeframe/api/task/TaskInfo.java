@@ -24,7 +24,7 @@ public record TaskInfo(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<LateAttempt> lateAttempts) {
 
   /** An attempt that another machine was expected to finish sooner. */
-  public record LateAttempt(int attempt, Outcome outcome) {
+  public record LateAttempt(int attempt, Outcome outcome, String worker) {
     /** What was done about it. A duplicate has the next attempt number. */
     public enum Outcome {
       /** It was ended, and the task ran again on another machine. */

@@ -1,5 +1,9 @@
 package dev.freezeframe.faults;
 
+import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event;
+import dev.freezeframe.faults.history.Interval;
+
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.local.HarnessDirectory;
 import dev.freezeframe.faults.local.LocalFaults;
@@ -55,6 +59,11 @@ final class LocalCommand implements Callable<Integer> {
       description = "A delegated cgroup v2 directory, for workers with the cgroup freezer.")
   Optional<Path> cgroupDirectory = Optional.empty();
 
+  @Option(
+      names = "--shared-host",
+      description = "Other programs may starve a worker, so a late attempt needs no injected cause.")
+  boolean isHostShared;
+
   @Option(names = "--rounds", description = "random: how often each kind of fault is applied.")
   int roundCount = 1;
 
@@ -73,6 +82,11 @@ final class LocalCommand implements Callable<Integer> {
             directory.getClientConfigFile(),
             directory.getDriverRecordDirectory(),
             Duration.ofMillis(scenario.tickMs))) {
+      if (isHostShared) {
+        driver
+            .getLog()
+            .appendEvent(new Event.HostLoad(new Interval(ClockAnchor.readMonotonicMs(), Long.MAX_VALUE)));
+      }
       cluster.waitUntilReady(driver);
       System.out.println(
           "initial worker memory in MiB: " + cluster.readPeakWorkerMemoryMebibytes());

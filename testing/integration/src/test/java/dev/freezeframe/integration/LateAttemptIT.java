@@ -107,7 +107,7 @@ class LateAttemptIT {
     assertThat(run.readArtifact("copy")).isEqualTo(Integer.toString(attempt));
     assertThat(run.runJson("logs", "late").path("log").asText())
         .isEqualTo(Integer.toString(attempt));
-    assertThat(run.getTask("late").path("late_attempts"))
-        .hasToString("[{\"attempt\":1,\"outcome\":\"%s\"}]".formatted(outcome));
+    assertThat(run.getTask("late").path("late_attempts").toString())
+        .matches("\\[\\{\"attempt\":1,\"outcome\":\"%s\",\"worker\":\"worker-\\d\"}]".formatted(outcome));
   }
 }

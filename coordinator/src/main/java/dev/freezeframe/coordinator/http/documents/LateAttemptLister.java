@@ -19,6 +19,7 @@ final class LateAttemptLister {
     for (int index = 0; index < attempts.size(); index++) {
       AttemptState attempt = attempts.get(index);
       int number = attempt.getNumber();
+      String worker = attempt.getWorker().getWorker();
       if (attempt.getWasDuplicated()) {
         // A discarded duplicate leaves a gap in the numbers.
         boolean isReplaced =
@@ -26,9 +27,9 @@ final class LateAttemptLister {
         lateAttempts.add(
             new LateAttempt(
                 number,
-                isReplaced ? LateAttempt.Outcome.REPLACED : LateAttempt.Outcome.DUPLICATED));
+                isReplaced ? LateAttempt.Outcome.REPLACED : LateAttempt.Outcome.DUPLICATED, worker));
       } else if (attempt.getSupersessionCause() == AttemptState.SupersessionCause.MOVED) {
-        lateAttempts.add(new LateAttempt(number, LateAttempt.Outcome.MOVED));
+        lateAttempts.add(new LateAttempt(number, LateAttempt.Outcome.MOVED, worker));
       }
     }
     return lateAttempts.isEmpty() ? null : lateAttempts;

@@ -5,6 +5,7 @@ import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
 import dev.freezeframe.faults.history.Event.HolderReply;
 import dev.freezeframe.faults.history.Event.Holders;
+import dev.freezeframe.faults.history.Event.HostLoad;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.RunListing;
 import dev.freezeframe.faults.history.Event.Slowdown;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 record ClusterEvents(
     List<Outage> outages,
     List<Slowdown> slowdowns,
+    List<HostLoad> hostLoads,
     List<CoordinatorOutage> coordinatorOutages,
     List<DiskLoss> diskLosses,
     List<Drain> drains,

@@ -38,6 +38,7 @@ public final class HistoryChecker {
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
+            new ArrayList<>(),
             new ArrayList<>());
     Map<String, List<Event.OfRun>> eventsByRun = new LinkedHashMap<>();
     Report report = new Report();
@@ -45,6 +46,7 @@ public final class HistoryChecker {
       switch (event) {
         case Outage outage -> cluster.outages().add(outage);
         case Event.Slowdown slowdown -> cluster.slowdowns().add(slowdown);
+        case Event.HostLoad load -> cluster.hostLoads().add(load);
         case CoordinatorOutage outage -> cluster.coordinatorOutages().add(outage);
         case DiskLoss loss -> cluster.diskLosses().add(loss);
         case Drain drain -> cluster.drains().add(drain);

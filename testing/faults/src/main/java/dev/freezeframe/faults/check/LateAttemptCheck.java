@@ -2,6 +2,7 @@ package dev.freezeframe.faults.check;
 
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event.HostLoad;
 import dev.freezeframe.faults.history.Event.LateAttempt;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
@@ -62,33 +63,44 @@ final class LateAttemptCheck extends RunCheck {
     report.addCount("late attempts " + outcome, 1);
     Optional<Execution> next = run.findExecution(new Attempt(attempt.task(), attempt.number() + 1));
     Optional<Execution> original = run.findExecution(attempt);
-    // An attempt that was moved before it started leaves no record of its machine.
-    if (!original
-        .map(execution -> wasDelayed(execution, next))
-        .orElse(!cluster.slowdowns().isEmpty() || !cluster.outages().isEmpty())) {
+    long decisionMs =
+        next.map(later -> later.getLifetime().startMs()).orElse(run.findReplacementMs(attempt));
+    Interval assigned =
+        new Interval(
+            original
+                    .map(execution -> execution.getLifetime().startMs())
+                    .orElse(run.getSubmission().time().startMs())
+                - SLOWDOWN_REPORT_LAG_MS,
+            decisionMs);
+    boolean wasDelayed =
+        cluster.listStalls(late.machine()).stream().anyMatch(assigned::overlaps)
+            || original.filter(execution -> wasSaveOverdue(execution, decisionMs)).isPresent();
+    if (!wasDelayed && cluster.hostLoads().stream().map(HostLoad::time).anyMatch(assigned::overlaps)) {
+      report.addCount("late attempts that only the host's load explains", 1);
+    } else if (!wasDelayed) {
       report.addViolation(
           Promise.PROGRESS, run.getId(), "%s was %s without a delay", attempt, outcome);
     }
+    original.ifPresent(
+        execution ->
+            expectThat(
+                execution.machine().equals(late.machine()),
+                "%s is listed on %s, but executed on %s",
+                attempt,
+                late.machine(),
+                execution.machine()));
     if (run.wasDuplicated(attempt)) {
       // No workflow of these scenarios has `cache` or `speculate`.
       expectThat(run.getSubmission().ninja(), "%s allows no duplicate", attempt);
       expectThat(
-          original.isEmpty()
-              || next.isEmpty()
-              || !original.get().machine().equals(next.get().machine()),
+          next.isEmpty() || !late.machine().equals(next.get().machine()),
           "%s was duplicated on its own machine",
           attempt);
     }
   }
 
-  private boolean wasDelayed(Execution execution, Optional<Execution> next) {
-    Interval lifetime = execution.getLifetime();
-    long decisionMs =
-        next.map(later -> later.getLifetime().startMs())
-            .orElse(run.findReplacementMs(execution.getAttempt()));
-    Interval assigned = new Interval(lifetime.startMs() - SLOWDOWN_REPORT_LAG_MS, decisionMs);
-    return cluster.listStalls(execution.machine()).stream().anyMatch(assigned::overlaps)
-        || (run.hasLargeOutput(execution.getAttempt().task())
-            && decisionMs - lifetime.endMs() >= MIN_OVERDUE_SAVE_MS);
+  private boolean wasSaveOverdue(Execution execution, long decisionMs) {
+    return run.hasLargeOutput(execution.getAttempt().task())
+        && decisionMs - execution.getLifetime().endMs() >= MIN_OVERDUE_SAVE_MS;
   }
 }

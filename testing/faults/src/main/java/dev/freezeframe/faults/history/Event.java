@@ -103,8 +103,11 @@ public sealed interface Event {
   /** A time in which a machine's worker and tasks have had a small share of the time. */
   record Slowdown(String machine, Interval time) implements Event {}
 
+  /** A time in which other programs of the host may have starved any worker. */
+  record HostLoad(Interval time) implements Event {}
+
   /** An attempt that the final task listing has named as moved or duplicated. */
-  record LateAttempt(String run, Attempt attempt, TaskInfo.LateAttempt.Outcome outcome)
+  record LateAttempt(String run, Attempt attempt, TaskInfo.LateAttempt.Outcome outcome, String machine)
       implements OfRun {}
 
   /** A time in which no leader may have renewed leases or delivered commands. */

@@ -35,6 +35,7 @@ public final class EventLog implements AutoCloseable {
     mapper.registerSubtypes(
         Outage.class,
         Event.Slowdown.class,
+        Event.HostLoad.class,
         CoordinatorOutage.class,
         DiskLoss.class,
         Drain.class,

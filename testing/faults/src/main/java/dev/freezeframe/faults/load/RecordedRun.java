@@ -295,10 +295,14 @@ public final class RecordedRun {
   private void recordLateAttempts(TaskInfo task) {
     for (var late :
         Objects.requireNonNullElse(task.lateAttempts(), List.<TaskInfo.LateAttempt>of())) {
-      driver
-          .getLog()
-          .appendEvent(
-              new LateAttempt(id, new Attempt(task.task(), late.attempt()), late.outcome()));
+      String machine =
+          driver.listNodes().stream()
+              .filter(node -> node.id().equals(late.worker()))
+              .findFirst()
+              .orElseThrow()
+              .machine();
+      Attempt attempt = new Attempt(task.task(), late.attempt());
+      driver.getLog().appendEvent(new LateAttempt(id, attempt, late.outcome(), machine));
     }
   }
 

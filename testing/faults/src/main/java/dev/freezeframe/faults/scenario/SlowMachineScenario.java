@@ -1,5 +1,9 @@
 package dev.freezeframe.faults.scenario;
 
+import dev.freezeframe.api.task.TaskInfo;
+import dev.freezeframe.api.task.TaskQuery;
+import java.util.Objects;
+
 import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event.Slowdown;
@@ -26,7 +30,12 @@ final class SlowMachineScenario extends Scenario {
   private static final int MAX_CYCLE_GAP_MS = 6000;
   private static final int CYCLE_COUNT = 5;
 
+  /** Further slowdowns follow, up to this count, while a move or a duplicate is missing. */
+  private static final int MAX_SLOWDOWN_COUNT = 16;
+
   private volatile boolean haveSlowdownsEnded;
+  private volatile boolean hasMove;
+  private volatile boolean hasDuplicate;
 
   SlowMachineScenario(Driver driver, Faults faults, ScenarioOptions options) {
     super(driver, faults, options);
@@ -44,6 +53,8 @@ final class SlowMachineScenario extends Scenario {
     Random random = createRandom();
     jobs.add(() -> applySlowdowns(random));
     runConcurrently(jobs);
+    requireThat(hasMove, "no attempt was moved");
+    requireThat(hasDuplicate, "no attempt was duplicated");
   }
 
   private void applySlowdowns(Random random) throws IOException, InterruptedException {
@@ -54,7 +65,7 @@ final class SlowMachineScenario extends Scenario {
             .distinct()
             .toList();
     try {
-      for (int count = 0; count < SLOWDOWN_COUNT; count++) {
+      for (int count = 0; count < (hasMove && hasDuplicate ? SLOWDOWN_COUNT : MAX_SLOWDOWN_COUNT); count++) {
         String machine = machines.get(count % machines.size());
         Driver.printProgress("throttling " + machine);
         long startMs = ClockAnchor.readMonotonicMs();
@@ -74,6 +85,7 @@ final class SlowMachineScenario extends Scenario {
         driver.submitRun(lengthenTasks(Workloads.createBuild(options.groupCount, random), random));
     debugOccasionally(run, random);
     run.completeRun();
+    recordRemedies(run);
   }
 
   private void debugNinjaBuild(Random random) throws IOException, InterruptedException {
@@ -85,6 +97,18 @@ final class SlowMachineScenario extends Scenario {
               random);
       debugOccasionally(run, random);
       client.completeBuild(run);
+      recordRemedies(run);
+    }
+  }
+
+  private void recordRemedies(RecordedRun run) {
+    for (TaskInfo task : run.listTasks(TaskQuery.ALL)) {
+      for (var late : Objects.requireNonNullElse(task.lateAttempts(), List.<TaskInfo.LateAttempt>of())) {
+        switch (late.outcome()) {
+          case MOVED -> hasMove = true;
+          case DUPLICATED, REPLACED -> hasDuplicate = true;
+        }
+      }
     }
   }
 

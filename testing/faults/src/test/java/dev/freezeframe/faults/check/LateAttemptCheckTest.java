@@ -1,5 +1,7 @@
 package dev.freezeframe.faults.check;
 
+import dev.freezeframe.faults.history.Event;
+
 import static dev.freezeframe.faults.check.Promise.P1_TRUTHFUL_FREEZE;
 import static dev.freezeframe.faults.check.Promise.P6_SUPERSEDED_OUTPUTS;
 import static dev.freezeframe.faults.check.Promise.PROGRESS;
@@ -137,12 +139,59 @@ class LateAttemptCheckTest extends SampleHistoryFixture {
     expectViolation(PROGRESS, "explains 1 reruns of other");
   }
 
+  @Test
+  void loadOfASharedHostExplainsAMove() throws IOException {
+    putOutcome(Outcome.MOVED);
+    history.rerunUnrelatedTask();
+    history.events.put("slowdown", new Event.HostLoad(new Interval(0, Long.MAX_VALUE)));
+
+    expectNoViolation();
+  }
+
+  @Test
+  void attemptThatNeverStartedMayLeaveASlowMachine() throws IOException {
+    moveAttemptBeforeItsStart();
+
+    expectNoViolation();
+  }
+
+  @Test
+  void outageOfAnotherMachineExplainsNoMoveBeforeTheStart() throws IOException {
+    moveAttemptBeforeItsStart();
+    history.events.put("slowdown", new Event.Outage("machine-3", new Interval(2000, 3000)));
+
+    expectViolation(PROGRESS, "moved without a delay");
+  }
+
+  @Test
+  void laterSlowdownExplainsNoMoveBeforeTheStart() throws IOException {
+    moveAttemptBeforeItsStart();
+    history.events.put("slowdown", new Slowdown("machine-1", new Interval(9000, 10_000)));
+
+    expectViolation(PROGRESS, "moved without a delay");
+  }
+
+  @Test
+  void listingHasToNameTheMachineOfTheAttempt() throws IOException {
+    putSlowdown("machine-3");
+    history.events.put(
+        "late",
+        new LateAttempt(SampleHistory.RUN, new Attempt("other", 1), Outcome.REPLACED, "machine-3"));
+
+    expectViolation(P6_SUPERSEDED_OUTPUTS, "is listed on machine-3");
+  }
+
+  private void moveAttemptBeforeItsStart() {
+    putOutcome(Outcome.MOVED);
+    history.records.remove("other.1.41");
+  }
+
   private void putSlowdown(String machine) {
     history.events.put("slowdown", new Slowdown(machine, new Interval(2000, 3000)));
   }
 
   private void putOutcome(Outcome outcome) {
     history.events.put(
-        "late", new LateAttempt(SampleHistory.RUN, new Attempt("other", 1), outcome));
+        "late", new LateAttempt(SampleHistory.RUN, new Attempt("other", 1), outcome, "machine-1"));
   }
 }
