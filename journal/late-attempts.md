@@ -81,3 +81,10 @@ The machines that saved to the throttled ones were probably named as slow too. A
 - **The task's estimate as a bound for a save of unknown size** was dropped without a measurement: one stalled peer would rerun every short task that saves to it.
 - **An attempt whose duplicate had failed was moved next**, and the new attempt failed the run. It now stays.
 - **A task was both lost and missing** when its original was dead and its duplicate had not acknowledged (`--speculation`, seeds 3 and 135 at that time). It is now only missing.
+
+## The fault checker
+
+`LateAttemptCheck` accepted the move of an attempt that had not started after any outage, because nothing named its machine. The task listing now does. The scenario `slow` fails without a move and a duplicate.
+
+A worker that other programs starve is slow by the product's own rule, and no outside record can refute that. The tests therefore pass `--shared-host`, under which such a move is counted instead of reported.
+All checks of its effects stay. Polling `nodes` for the finding was rejected, because a killed leader takes it along. So was turning moves off, which would test other than the default settings.

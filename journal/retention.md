@@ -55,3 +55,12 @@ A new kind of log record would stop a replica of 0.1.0 during a rolling upgrade.
 written first, but is unsafe: if the worker returned just before the commit, a new replica would refuse the record and an old one would
 fence the worker. A separate field beside an empty `worker_fenced` was safe, but would have stayed in the log format only for the sake of
 old replicas. The removal is a kind of its own. A leader writes it only after leading for a day, which is ample for an upgrade.
+
+## Collecting a large run
+
+[At full size](full-size.md), six attempts found their disks full seconds after a run of 3 TB was deleted. Runs cause at most 20 audits per second, so the sweeps of 1,984 workers are 99 s apart,
+and the end of that run had just caused one.
+
+A sweep at each deletion was rejected, because retention on a farm deletes a run every few seconds. A deletion now causes an audit of each worker on which the run occupied 1% at its last audit, and of each
+worker that is or becomes low on space. The second rule covers pins that no audit has seen. In `StorageMaintenanceTest`, with 2,000 workers on a manual clock, either takes under 2 s.
+All workers of such a cluster take 16 passes of a second. It was not measured on real machines.

@@ -59,9 +59,7 @@ for the rest of the attempt. That was not reproduced, and nothing was changed. V
 
 ## After virtual time
 
-- A build that starts right after a large one was deleted can find disks full: six attempts ran again [at full size](full-size.md). Space pressure apparently does not hasten the collection.
 - A stop that stays unconfirmed only because a thread lacks a CPU discards nothing, although the task's other threads are held meanwhile with their clocks running. One of them could miss a deadline.
-- The simulator's `TimeoutChecker` forgets a poller's wait at any other reply, so it cannot fail for one that sends between polls; the check that it replaced could. The `slow` fault scenario
-  passes without any move or duplicate, and `LateAttemptCheck` accepts an unrecorded move after any outage.
+- The simulator's `TimeoutChecker` forgets a poller's wait at any other reply, so it cannot fail for one that sends between polls; the check that it replaced could.
 - `RootObservationTest#signalStillEndsTheOpenOfAFifo` failed once under load, in an import after its timer had started. glibc's `opendir` sets the call's number three instructions before `syscall`, so the call
   cannot be restarted, and a worker would run the attempt again without the filter. The test now imports first.

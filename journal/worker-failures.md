@@ -48,3 +48,22 @@ The same seed without a fault, on the warm cluster, took 27.5 s, so the ratio is
 At 30 s one task still waited for its input; why the rest took 10 s was not examined. There was no third pair.
 The stopped worker cost nothing measurable on either side, and still ran 13 tasks, since the backlog was long.
 Nothing here has been measured on many machines, so the thresholds for slow machines are guesses from the run on 496.
+
+## Memory limits
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What enforces `resources.memory`? | `RLIMIT_AS`, which counts reservations of address space and each process by itself. Polling, which is too late. | `memory.max` in the delegated cgroup. Without one there is no limit. |
+| Which processes die? | The largest, after which `\|\| true` or a pipeline could succeed with a partial output. | All, by `memory.oom.group`. |
+| Which sandboxes get the controller? | All. The kernel keeps a deleted cgroup's state while any of its pages is cached, and outputs stay in the store. | Those with a limit, in a subtree of their own. |
+
+The test machines have the memory controller only in cgroup v1, so `MemoryControllerTest` uses regular files. The real launcher ran once on Debian's Linux 6.1 in QEMU, started inside its delegated cgroup as
+systemd would start it. No whole worker has run with a limit, and neither has the systemd unit.
+
+| Command | Limit, MiB | Result |
+| --- | --- | --- |
+| Allocates 200 MiB, followed by `\|\| true`; the same in the background | 64 | Out of memory |
+| Allocates 200 MiB | 300; none | Success |
+| Writes and reads a file of 300 MiB | 32 | Success |
+| Writes 100 MiB to `/dev/shm` | 32 | Out of memory |
+| Kills itself with SIGKILL | 64 | Signal 9 |

@@ -36,6 +36,12 @@ public record ClusterView(
 
   public ClusterView withReachableWorkers(Set<WorkerId> reachable) {
     return new ClusterView(
-        workers, reachable, drainedMachines, runs, leavingWorkers, avoidedMachines, workersLowOnDiskSpace);
+        workers,
+        reachable,
+        drainedMachines,
+        runs,
+        leavingWorkers,
+        avoidedMachines,
+        workersLowOnDiskSpace);
   }
 }

@@ -268,7 +268,7 @@ final class ControlThreadService implements CoordinatorService {
                 cluster.getRuns().stream().map(Run::getHeader).toList(),
                 leader.sessions.listLeavingWorkers(),
                 leader.scheduler.describeAvoidedMachines(),
- leader.scheduler.listWorkersLowOnDiskSpace()));
+                leader.scheduler.listWorkersLowOnDiskSpace()));
   }
 
   @Override

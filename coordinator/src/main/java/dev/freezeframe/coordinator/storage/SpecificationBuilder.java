@@ -45,6 +45,7 @@ final class SpecificationBuilder {
     specification
         .setTaskName(plan.getName())
         .setOutputUse(OutputConsumers.classifyOutputs(graph, task))
+        .setMemoryLimitBytes(plan.getRequirements().getMemoryBytes())
         .setCritical(plan.getCritical())
         .setUnobserved(
             run.tasks().get(task).getEarlierList().stream()

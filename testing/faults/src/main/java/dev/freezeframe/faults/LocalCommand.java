@@ -3,7 +3,6 @@ package dev.freezeframe.faults;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event;
 import dev.freezeframe.faults.history.Interval;
-
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.local.HarnessDirectory;
 import dev.freezeframe.faults.local.LocalFaults;
@@ -61,7 +60,8 @@ final class LocalCommand implements Callable<Integer> {
 
   @Option(
       names = "--shared-host",
-      description = "Other programs may starve a worker, so a late attempt needs no injected cause.")
+      description =
+          "Other programs may starve a worker, so a late attempt needs no injected cause.")
   boolean isHostShared;
 
   @Option(names = "--rounds", description = "random: how often each kind of fault is applied.")
@@ -85,7 +85,8 @@ final class LocalCommand implements Callable<Integer> {
       if (isHostShared) {
         driver
             .getLog()
-            .appendEvent(new Event.HostLoad(new Interval(ClockAnchor.readMonotonicMs(), Long.MAX_VALUE)));
+            .appendEvent(
+                new Event.HostLoad(new Interval(ClockAnchor.readMonotonicMs(), Long.MAX_VALUE)));
       }
       cluster.waitUntilReady(driver);
       System.out.println(

@@ -29,7 +29,8 @@ final class FaultHarness {
             .withTimeout(TIMEOUT)
             .run(
                 Stream.concat(
-                        Stream.of("local", "--shared-host", "--directory=" + directory.path()), Stream.of(arguments))
+                        Stream.of("local", "--shared-host", "--directory=" + directory.path()),
+                        Stream.of(arguments))
                     .toArray())
             .expectSuccess()
             .stdout();

@@ -108,6 +108,8 @@ class LateAttemptIT {
     assertThat(run.runJson("logs", "late").path("log").asText())
         .isEqualTo(Integer.toString(attempt));
     assertThat(run.getTask("late").path("late_attempts").toString())
-        .matches("\\[\\{\"attempt\":1,\"outcome\":\"%s\",\"worker\":\"worker-\\d\"}]".formatted(outcome));
+        .matches(
+            "\\[\\{\"attempt\":1,\"outcome\":\"%s\",\"worker\":\"worker-\\d\"}]"
+                .formatted(outcome));
   }
 }

@@ -28,10 +28,12 @@ final class OomKillCounter {
   }
 
   Termination explainTermination(Termination termination) {
-    return termination.getExitCode() == SIGKILL_EXIT_CODE && readCount(0) > launchCount
+    return termination.getExitCode() == SIGKILL_EXIT_CODE
+            && !termination.getMessage().startsWith(Terminations.OUT_OF_MEMORY_PREFIX)
+            && readCount(0) > launchCount
         ? termination.toBuilder()
             .setMessage(
-                "out of memory: "
+                Terminations.OUT_OF_MEMORY_PREFIX
                     + termination.getMessage()
                     + " while the kernel's OOM killer was active; declare what the task needs in"
                     + " resources.memory")

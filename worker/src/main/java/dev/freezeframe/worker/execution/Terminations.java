@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.SpawnActions;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.sandbox.SandboxExit;
@@ -11,6 +12,8 @@ import java.util.Arrays;
 
 /** Translates exits and I/O failures into {@link Termination}s. */
 final class Terminations {
+  static final String OUT_OF_MEMORY_PREFIX = "out of memory: ";
+
   private static final int SIGNAL_EXIT_CODE_BASE = 128;
 
   private Terminations() {}
@@ -27,6 +30,16 @@ final class Terminations {
       case SandboxExit.Signaled(int signal) ->
           createFailure(Termination.Cause.SIGNAL, "terminated by signal " + signal).toBuilder()
               .setExitCode(SIGNAL_EXIT_CODE_BASE + signal)
+              .build();
+      case SandboxExit.OutOfMemory(long limitBytes) ->
+          createFailure(
+                  Termination.Cause.SIGNAL,
+                  OUT_OF_MEMORY_PREFIX
+                      + "killed at the limit of "
+                      + limitBytes
+                      + " bytes in resources.memory")
+              .toBuilder()
+              .setExitCode(SIGNAL_EXIT_CODE_BASE + Signal.KILL.getNumber())
               .build();
       case SandboxExit.OutputIncomplete(String message) ->
           createFailure(Termination.Cause.BAD_OUTPUT, message);

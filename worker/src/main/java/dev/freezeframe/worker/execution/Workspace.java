@@ -162,7 +162,8 @@ final class Workspace {
         file -> scratchPaths.containsPath(file.toString()),
         specification.getReceiverNamesCount() > 0,
         /* waitsForJobs= */ !specification.getIsRemoteAction(),
-        temporaryDirectories);
+        temporaryDirectories,
+        specification.getMemoryLimitBytes());
   }
 
   Path getPrivateDirectory() {

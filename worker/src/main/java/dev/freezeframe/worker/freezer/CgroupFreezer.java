@@ -14,7 +14,11 @@ public final class CgroupFreezer implements Closeable {
   /** Stays open, so that a thaw needs no free descriptor. */
   private final Descriptor freezeFile;
 
-  CgroupFreezer(Path directory) throws IOException {
+  private final boolean hasMemoryLimit;
+  private volatile boolean wasKilledAtMemoryLimit;
+
+  CgroupFreezer(Path directory, boolean hasMemoryLimit) throws IOException {
+    this.hasMemoryLimit = hasMemoryLimit;
     this.directory = directory;
     freezeFile = Descriptor.openFile(directory.resolve("cgroup.freeze"), Descriptor.Access.WRITE);
   }
@@ -44,9 +48,15 @@ public final class CgroupFreezer implements Closeable {
         .noneMatch(line -> line.startsWith("0::") && !(line + "/").contains(pathSegment));
   }
 
+  /** Valid after {@link #close}. */
+  public boolean wasKilledAtMemoryLimit() {
+    return wasKilledAtMemoryLimit;
+  }
+
   @Override
   public void close() throws IOException {
     freezeFile.close();
+    wasKilledAtMemoryLimit = hasMemoryLimit && MemoryController.wasKilledAtLimit(directory);
     CgroupTree.deleteCgroup(directory);
   }
 }

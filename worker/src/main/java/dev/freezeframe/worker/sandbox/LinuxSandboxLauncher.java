@@ -222,7 +222,9 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
         var connection =
             handler.isPresent() ? startHandler(handler.get(), attachments, time) : null) {
       if (cgroups.isPresent()) {
-        cgroup = Optional.of(cgroups.get().createFreezer(Long.toString(tag)));
+        cgroup =
+            Optional.of(
+                cgroups.get().createFreezer(Long.toString(tag), specification.memoryLimitBytes()));
       }
       SandboxSetup setup =
           setupSpawner.createSandbox(
@@ -246,7 +248,7 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
               cgroup,
               attachments,
               time,
-              exitListener);
+              explainMemoryKills(cgroup, specification, exitListener));
       supervisor.getLoop().submitAction(() -> supervisor.addSandbox(sandbox));
       return sandbox;
     } catch (IOException e) {
@@ -256,6 +258,18 @@ public final class LinuxSandboxLauncher implements SandboxLauncher {
       }
       throw e;
     }
+  }
+
+  private static Consumer<SandboxExit> explainMemoryKills(
+      Optional<CgroupFreezer> cgroup,
+      SandboxSpecification specification,
+      Consumer<SandboxExit> exitListener) {
+    return exit ->
+        exitListener.accept(
+            cgroup.filter(CgroupFreezer::wasKilledAtMemoryLimit).isPresent()
+                    && !(exit instanceof SandboxExit.KilledByWatchdog)
+                ? new SandboxExit.OutOfMemory(specification.memoryLimitBytes())
+                : exit);
   }
 
   private HandlerThreads.Connection startHandler(

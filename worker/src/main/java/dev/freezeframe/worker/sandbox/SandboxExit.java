@@ -8,6 +8,9 @@ public sealed interface SandboxExit {
   /** The command's shell was terminated by {@code signal}; {@link Sandbox#kill} gives 9. */
   record Signaled(int signal) implements SandboxExit {}
 
+  /** The kernel killed the processes, because they needed more than {@code limitBytes}. */
+  record OutOfMemory(long limitBytes) implements SandboxExit {}
+
   /** The shell succeeded, but a process had to be killed while it had an output open. */
   record OutputIncomplete(String message) implements SandboxExit {}
 

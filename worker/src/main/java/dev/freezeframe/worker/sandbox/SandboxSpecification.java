@@ -25,6 +25,7 @@ import java.util.function.Predicate;
  * @param sendsMessages whether its processes can add to the result without changing a file
  * @param waitsForJobs whether it waits for background jobs for longer than a grace period
  * @param temporaryDirectories applies only with namespaces
+ * @param memoryLimitBytes applies only with the cgroup memory controller; 0 sets no limit
  */
 public record SandboxSpecification(
     String command,
@@ -39,7 +40,8 @@ public record SandboxSpecification(
     Predicate<Path> isScratchFile,
     boolean sendsMessages,
     boolean waitsForJobs,
-    TemporaryDirectories temporaryDirectories) {
+    TemporaryDirectories temporaryDirectories,
+    long memoryLimitBytes) {
   public SandboxSpecification {
     environment = Map.copyOf(environment);
     exposedDirectories = List.copyOf(exposedDirectories);
@@ -71,7 +73,8 @@ public record SandboxSpecification(
         _ -> false,
         /* sendsMessages= */ false,
         /* waitsForJobs= */ true,
-        TemporaryDirectories.IN_MEMORY);
+        TemporaryDirectories.IN_MEMORY,
+        /* memoryLimitBytes= */ 0);
   }
 
   SandboxSpecification withCommand(String newCommand) {
@@ -88,6 +91,7 @@ public record SandboxSpecification(
         isScratchFile,
         sendsMessages,
         waitsForJobs,
-        temporaryDirectories);
+        temporaryDirectories,
+        memoryLimitBytes);
   }
 }

@@ -139,7 +139,8 @@ public final class LauncherFixture implements AutoCloseable {
             _ -> false,
             /* sendsMessages= */ false,
             waitsForJobs,
-            temporaryDirectories);
+            temporaryDirectories,
+            /* memoryLimitBytes= */ 0);
     Sandbox sandbox = launcher.createSandbox(specification, handler, exit::complete);
     sandbox.thaw();
     return new TestTask(sandbox, directory, exit);

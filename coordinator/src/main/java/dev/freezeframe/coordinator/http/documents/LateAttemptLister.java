@@ -27,7 +27,8 @@ final class LateAttemptLister {
         lateAttempts.add(
             new LateAttempt(
                 number,
-                isReplaced ? LateAttempt.Outcome.REPLACED : LateAttempt.Outcome.DUPLICATED, worker));
+                isReplaced ? LateAttempt.Outcome.REPLACED : LateAttempt.Outcome.DUPLICATED,
+                worker));
       } else if (attempt.getSupersessionCause() == AttemptState.SupersessionCause.MOVED) {
         lateAttempts.add(new LateAttempt(number, LateAttempt.Outcome.MOVED, worker));
       }

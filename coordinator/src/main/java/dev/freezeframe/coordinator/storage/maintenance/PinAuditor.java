@@ -1,9 +1,5 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
-import dev.freezeframe.protocol.RunHeader;
-import java.util.Comparator;
-import java.util.stream.Collectors;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Sets;
@@ -12,12 +8,14 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.PinInventory;
+import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Asks workers what they have pinned, stores the answers, and has them unpin garbage. */
 final class PinAuditor {

@@ -1,8 +1,5 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
-import java.util.HashMap;
-import java.util.stream.IntStream;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +34,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +42,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -253,7 +252,9 @@ class StorageMaintenanceTest {
                           Set.copyOf(reachableWorkers),
                           Set.copyOf(drainedMachines),
                           isRunDeleted ? List.of() : List.of(run.header()),
-                          Set.of(), Map.of(), Set.copyOf(workersLowOnDiskSpace)));
+                          Set.of(),
+                          Map.of(),
+                          Set.copyOf(workersLowOnDiskSpace)));
               case "getRun" -> completedFuture(run);
               case "takeUnconfirmedRuns" ->
                   requests.isEmpty() ? new CompletableFuture<>() : requests.remove();

@@ -75,7 +75,8 @@ final class LateAttemptCheck extends RunCheck {
     boolean wasDelayed =
         cluster.listStalls(late.machine()).stream().anyMatch(assigned::overlaps)
             || original.filter(execution -> wasSaveOverdue(execution, decisionMs)).isPresent();
-    if (!wasDelayed && cluster.hostLoads().stream().map(HostLoad::time).anyMatch(assigned::overlaps)) {
+    if (!wasDelayed
+        && cluster.hostLoads().stream().map(HostLoad::time).anyMatch(assigned::overlaps)) {
       report.addCount("late attempts that only the host's load explains", 1);
     } else if (!wasDelayed) {
       report.addViolation(

@@ -107,7 +107,8 @@ public sealed interface Event {
   record HostLoad(Interval time) implements Event {}
 
   /** An attempt that the final task listing has named as moved or duplicated. */
-  record LateAttempt(String run, Attempt attempt, TaskInfo.LateAttempt.Outcome outcome, String machine)
+  record LateAttempt(
+      String run, Attempt attempt, TaskInfo.LateAttempt.Outcome outcome, String machine)
       implements OfRun {}
 
   /** A time in which no leader may have renewed leases or delivered commands. */

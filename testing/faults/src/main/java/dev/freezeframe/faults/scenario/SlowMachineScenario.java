@@ -1,10 +1,8 @@
 package dev.freezeframe.faults.scenario;
 
+import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.api.task.TaskInfo;
 import dev.freezeframe.api.task.TaskQuery;
-import java.util.Objects;
-
-import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.Interval;
@@ -18,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 
 /**
@@ -65,7 +64,9 @@ final class SlowMachineScenario extends Scenario {
             .distinct()
             .toList();
     try {
-      for (int count = 0; count < (hasMove && hasDuplicate ? SLOWDOWN_COUNT : MAX_SLOWDOWN_COUNT); count++) {
+      for (int count = 0;
+          count < (hasMove && hasDuplicate ? SLOWDOWN_COUNT : MAX_SLOWDOWN_COUNT);
+          count++) {
         String machine = machines.get(count % machines.size());
         Driver.printProgress("throttling " + machine);
         long startMs = ClockAnchor.readMonotonicMs();
@@ -103,7 +104,8 @@ final class SlowMachineScenario extends Scenario {
 
   private void recordRemedies(RecordedRun run) {
     for (TaskInfo task : run.listTasks(TaskQuery.ALL)) {
-      for (var late : Objects.requireNonNullElse(task.lateAttempts(), List.<TaskInfo.LateAttempt>of())) {
+      for (var late :
+          Objects.requireNonNullElse(task.lateAttempts(), List.<TaskInfo.LateAttempt>of())) {
         switch (late.outcome()) {
           case MOVED -> hasMove = true;
           case DUPLICATED, REPLACED -> hasDuplicate = true;

@@ -1,13 +1,12 @@
 package dev.freezeframe.faults.check;
 
-import dev.freezeframe.faults.history.Event;
-
 import static dev.freezeframe.faults.check.Promise.P1_TRUTHFUL_FREEZE;
 import static dev.freezeframe.faults.check.Promise.P6_SUPERSEDED_OUTPUTS;
 import static dev.freezeframe.faults.check.Promise.PROGRESS;
 
 import dev.freezeframe.api.task.TaskInfo.LateAttempt.Outcome;
 import dev.freezeframe.faults.history.Attempt;
+import dev.freezeframe.faults.history.Event;
 import dev.freezeframe.faults.history.Event.LateAttempt;
 import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.Interval;
