@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * @param includedPaths files and directories that are uploaded even if they look like secrets
  * @param labels labels that the worker of every task must have
  * @param hostPaths the absolute paths that every task shares with the host of its worker
+ * @param fixedPath the path by which compilers name the directory of the project
  * @param rebuild whether edges that are up to date run too
  * @param testPattern a regular expression that selects CTest or Meson tests to run after the
  *     targets
@@ -41,6 +42,7 @@ public record BuildOptions(
     Map<String, String> environment,
     Map<String, String> labels,
     List<String> hostPaths,
+    Optional<String> fixedPath,
     boolean rebuild,
     Optional<String> testPattern,
     int maxJobCount,
@@ -76,7 +78,9 @@ public record BuildOptions(
    */
   public String createTaskKey() {
     // No key of the first three releases is equal, whose sandboxes could spoil an output.
-    return Stream.of(environment, labels, Map.of("host paths", String.join("\0", hostPaths)))
+    Map<String, String> paths = new TreeMap<>(Map.of("host paths", String.join("\0", hostPaths)));
+    fixedPath.ifPresent(path -> paths.put("fixed path", path));
+    return Stream.of(environment, labels, paths)
         .flatMap(
             values ->
                 Stream.concat(

@@ -157,6 +157,12 @@ public final class NinjaCommand extends CliCommand {
   List<String> hostPaths = new ArrayList<>();
 
   @Option(
+      names = "--fixed-path",
+      paramLabel = "PATH",
+      description = "Compile as if the project were at this path, so that checkouts share results.")
+  @Nullable String fixedPath;
+
+  @Option(
       names = "--source-directory",
       paramLabel = "DIRECTORY",
       description = "Upload this directory instead of the detected ones.")
@@ -488,6 +494,10 @@ public final class NinjaCommand extends CliCommand {
   private BuildOptions createBuildOptions(BuildOptions.Mode... furtherModes) {
     Set<BuildOptions.Mode> modes = selectModes();
     modes.addAll(List.of(furtherModes));
+    if (fixedPath != null && !fixedPath.matches("[\\w./+-]+")) {
+      throw CommandException.forInvalidInput(
+          "--fixed-path takes only letters, digits and _./+-, but is \"" + fixedPath + "\"");
+    }
     if (maxJobCount < 0) {
       throw CommandException.forInvalidInput("-j must be at least 0, but is " + maxJobCount);
     }
@@ -499,6 +509,7 @@ public final class NinjaCommand extends CliCommand {
         new ClientEnvironment(System.getenv()).createTaskEnvironment(environment),
         labels,
         hostPaths,
+        Optional.ofNullable(fixedPath),
         rebuild,
         Optional.ofNullable(testPattern).or(() -> runsTests ? Optional.of(".") : Optional.empty()),
         maxJobCount,

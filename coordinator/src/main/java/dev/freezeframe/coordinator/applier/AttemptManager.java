@@ -142,7 +142,11 @@ public final class AttemptManager {
     }
     if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
       SpeculationManager.discardDuplicate(run, task);
-      storeFailure(run, task, retainLiveHolders(result), timeMs);
+      if (result.getTermination().hasProbePassed()) {
+        finishProbe(run, task, result);
+      } else {
+        storeFailure(run, task, retainLiveHolders(result), timeMs);
+      }
     } else if (isSavedSuccess(result, run.getTask(task).getCurrent())) {
       SpeculationManager.discardDuplicate(run, task);
       if (needsReadCheck(run, task, result)) {
@@ -158,6 +162,23 @@ public final class AttemptManager {
               attempt.setSaveRound(Math.max(attempt.getSaveRound(), finished.getSaveRound() + 1)));
     }
     runs.finishIfDone(run, timeMs);
+  }
+
+  /** After a probe that has passed, another verdict may take the cached result. */
+  private void finishProbe(Run run, int task, AttemptResult result) {
+    boolean hasPassed = result.getTermination().getProbePassed() && !result.getTouchedByExec();
+    storeResult(run, task, TaskState.Phase.FAILED, result, /* isRestored= */ false);
+    Supersession.supersedeWithConsumers(
+        run, List.of(task), AttemptState.SupersessionCause.RETRIED, cluster);
+    if (hasPassed) {
+      TaskState state = run.getTask(task);
+      int viewVersion = state.getViewVersion() + 1;
+      run.setTask(
+          task,
+          state.toBuilder()
+              .setViewVersion(viewVersion)
+              .setRevalidation(Revalidation.newBuilder().setProbedViewVersion(viewVersion)));
+    }
   }
 
   /**

@@ -51,7 +51,7 @@ public final class ActionCache {
     }
     Map<String, Optional<RunView>> sourceRuns = new HashMap<>();
     for (CacheLookup lookup : open) {
-      addCandidates(lookup, CacheKeys.computeKey(run.graph(), lookup.getTask()), sourceRuns);
+      addCandidates(run, lookup, sourceRuns);
     }
     while (true) {
       List<Candidate> candidates = new ArrayList<>();
@@ -80,20 +80,46 @@ public final class ActionCache {
     return exclusion.isEmpty();
   }
 
+  /** The results from the same path come first, since they need no probe. */
   private void addCandidates(
-      CacheLookup lookup, ByteString key, Map<String, Optional<RunView>> sourceRuns)
+      RunView run, CacheLookup lookup, Map<String, Optional<RunView>> sourceRuns)
       throws InterruptedException {
-    for (CacheIndex.Entry entry : index.listEntries(key)) {
-      Optional<RunView> source = sourceRuns.get(entry.run());
-      if (source == null) {
-        source = ports.findRun(entry.run());
-        sourceRuns.put(entry.run(), source);
-      }
-      source
+    ByteString key = CacheKeys.computeKey(run.graph(), lookup.getTask());
+    List<CacheIndex.Entry> ownEntries = index.listEntries(key);
+    for (CacheIndex.Entry entry : ownEntries) {
+      findSourceRun(entry, sourceRuns)
           // A restart may have added an input since the task was indexed.
-          .filter(run -> CacheKeys.computeKey(run.graph(), entry.task()).equals(key))
-          .flatMap(run -> CacheIndexer.findResult(run, entry.task()))
-          .ifPresent(result -> lookup.addCandidate(entry.run(), result));
+          .filter(source -> CacheKeys.computeKey(source.graph(), entry.task()).equals(key))
+          .flatMap(source -> CacheIndexer.findResult(source, entry.task()))
+          .ifPresent(result -> lookup.addCandidate(entry.run(), result, /* needsProbe= */ false));
     }
+    Optional<CacheKeys.SharedKey> shared =
+        CacheKeys.computeSharedKey(run.graph(), lookup.getTask());
+    if (shared.isEmpty()) {
+      return;
+    }
+    for (CacheIndex.Entry entry : index.listEntries(shared.get().key())) {
+      findSourceRun(entry, sourceRuns)
+          .filter(_ -> !ownEntries.contains(entry))
+          .filter(
+              source ->
+                  CacheKeys.computeSharedKey(source.graph(), entry.task())
+                      .filter(other -> other.key().equals(shared.get().key()))
+                      .isPresent())
+          .flatMap(source -> CacheIndexer.findResult(source, entry.task()))
+          .filter(result -> !result.getPurity().getPortableDirectory().isEmpty())
+          .ifPresent(result -> lookup.addForeignCandidate(entry.run(), result, shared.get()));
+    }
+  }
+
+  private Optional<RunView> findSourceRun(
+      CacheIndex.Entry entry, Map<String, Optional<RunView>> sourceRuns)
+      throws InterruptedException {
+    Optional<RunView> source = sourceRuns.get(entry.run());
+    if (source == null) {
+      source = ports.findRun(entry.run());
+      sourceRuns.put(entry.run(), source);
+    }
+    return source;
   }
 }

@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.blocking.Futures;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
@@ -108,16 +109,24 @@ final class CacheIndexer {
   }
 
   private void indexTask(RunView run, int task) {
-    findResult(run, task)
-        .ifPresent(
-            result ->
-                index.addEntry(
-                    CacheKeys.computeKey(run.graph(), task),
-                    new CacheIndex.Entry(
-                        run.header().getId(),
-                        run.header().getNumber(),
-                        task,
-                        Objects.hash(result.getObservations(), result.getPurity()))));
+    Optional<AttemptResult> result = findResult(run, task);
+    if (result.isEmpty()) {
+      return;
+    }
+    // The hits of many checkouts are one variant.
+    ObservationSet observations =
+        result.get().getObservations().toBuilder().clearRelocation().build();
+    CacheIndex.Entry entry =
+        new CacheIndex.Entry(
+            run.header().getId(),
+            run.header().getNumber(),
+            task,
+            Objects.hash(observations, result.get().getPurity()));
+    index.addEntry(CacheKeys.computeKey(run.graph(), task), entry);
+    if (!result.get().getPurity().getPortableDirectory().isEmpty()) {
+      CacheKeys.computeSharedKey(run.graph(), task)
+          .ifPresent(shared -> index.addEntry(shared.key(), entry));
+    }
   }
 
   /** Returns the task's visible result, if a worker has judged its purity. */

@@ -1,6 +1,8 @@
 package dev.freezeframe.coordinator.reuse;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.CommandPortability;
+import dev.freezeframe.action.ProjectDirectory;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.files.Digests;
@@ -12,6 +14,7 @@ import dev.freezeframe.protocol.TaskPlan;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,6 +23,9 @@ import java.util.stream.Stream;
  * of declared sources are in the key only so that it selects fewer candidates.
  */
 final class CacheKeys {
+  /** A result from another directory than {@code project} may be valid only after a probe. */
+  record SharedKey(ByteString key, ProjectDirectory project, boolean needsProbe) {}
+
   private CacheKeys() {}
 
   /** Returns why a cacheable task neither uses the cache nor adds to it. */
@@ -36,18 +42,53 @@ final class CacheKeys {
         : Optional.empty();
   }
 
+  /** Returns the key of the results from the same path. */
   static ByteString computeKey(TaskGraph graph, int task) {
-    TaskPlan plan = graph.getTask(task);
-    EdgePlan edge = plan.getEdge();
     BuildWorkspace workspace = graph.getPlan().getSettings().getWorkspace();
+    return computeKey(
+        graph.getTask(task),
+        workspace.getBuildDirectory(),
+        joinFields(workspace.getRootsList().stream().map(FileEntry::getPath)),
+        text -> text);
+  }
+
+  /** Returns the key that an edge shares with other checkouts, unless its command forbids that. */
+  static Optional<SharedKey> computeSharedKey(TaskGraph graph, int task) {
+    BuildWorkspace workspace = graph.getPlan().getSettings().getWorkspace();
+    Optional<ProjectDirectory> project =
+        graph.hasSharedWorkspace() ? ProjectDirectory.findDirectory(workspace) : Optional.empty();
+    TaskPlan plan = graph.getTask(task);
+    CommandPortability portability =
+        project
+            .map(directory -> CommandPortability.classifyTask(plan, directory))
+            .orElse(CommandPortability.BOUND);
+    if (portability == CommandPortability.BOUND) {
+      return Optional.empty();
+    }
+    ProjectDirectory directory = project.orElseThrow();
+    int pathLength = CommandPortability.dependsOnPathLength(plan) ? directory.path().length() : 0;
+    return Optional.of(
+        new SharedKey(
+            computeKey(
+                plan,
+                workspace.getBuildDirectory(),
+                portability + " " + pathLength,
+                directory::maskPath),
+            directory,
+            portability == CommandPortability.NEEDS_PROBE));
+  }
+
+  private static ByteString computeKey(
+      TaskPlan plan, String buildDirectory, String scope, UnaryOperator<String> maskPath) {
+    EdgePlan edge = plan.getEdge();
     String text =
         joinFields(
             Stream.of(
                 plan.getName(),
-                plan.getCommand(),
-                joinMap(plan.getEnvironmentMap()),
+                maskPath.apply(plan.getCommand()),
+                joinMap(plan.getEnvironmentMap(), maskPath),
                 joinFields(plan.getHostPathsList().stream()),
-                joinMap(plan.getRequirements().getLabelsMap()),
+                joinMap(plan.getRequirements().getLabelsMap(), value -> value),
                 joinFields(
                     Stream.concat(
                         plan.getOutputsList().stream(), plan.getNestedOutputsList().stream())),
@@ -55,12 +96,13 @@ final class CacheKeys {
                     Stream.concat(
                             plan.getSourcesList().stream().map(CacheKeys::describeSource),
                             plan.getArtifactInputsList().stream().map(ArtifactInput::getPath))
+                        .map(maskPath)
                         .sorted()),
-                workspace.getBuildDirectory(),
-                joinFields(workspace.getRootsList().stream().map(FileEntry::getPath)),
+                maskPath.apply(buildDirectory),
+                scope,
                 edge.getDepfile(),
                 edge.getResponseFile(),
-                edge.getResponseFileContent(),
+                maskPath.apply(edge.getResponseFileContent()),
                 Boolean.toString(edge.getObservesTimestamps())));
     return Digests.computeDigest(ByteString.copyFromUtf8(text)).getSha256();
   }
@@ -74,10 +116,11 @@ final class CacheKeys {
         : source.getPath();
   }
 
-  private static String joinMap(Map<String, String> values) {
+  private static String joinMap(Map<String, String> values, UnaryOperator<String> maskPath) {
     return joinFields(
         new TreeMap<>(values)
-            .entrySet().stream().flatMap(entry -> Stream.of(entry.getKey(), entry.getValue())));
+            .entrySet().stream()
+                .flatMap(entry -> Stream.of(entry.getKey(), maskPath.apply(entry.getValue()))));
   }
 
   /** The lengths make the text unambiguous. */

@@ -42,8 +42,42 @@ final class CacheLookup {
             : attempt);
   }
 
-  void addCandidate(String sourceRun, AttemptResult result) {
-    candidates.add(new Candidate(this, sourceRun, result));
+  void addCandidate(String sourceRun, AttemptResult result, boolean needsProbe) {
+    candidates.add(new Candidate(this, sourceRun, result, needsProbe));
+  }
+
+  /** Adds a portable {@code result}, which has been computed at any path. */
+  void addForeignCandidate(String sourceRun, AttemptResult result, CacheKeys.SharedKey shared) {
+    TaskState state = run.tasks().get(getTask());
+    String origin = result.getPurity().getPortableDirectory();
+    AttemptResult.Builder relocated = result.toBuilder();
+    relocated.getObservationsBuilder().clearRelocation();
+    boolean isForeign = !origin.equals(shared.project().path());
+    if (isForeign) {
+      relocated
+          .getObservationsBuilder()
+          .getRelocationBuilder()
+          .setFrom(origin)
+          .setTo(shared.project().path());
+    }
+    if (state.getRevalidation().hasProbedViewVersion()
+        && state.getRevalidation().getProbedViewVersion() == state.getViewVersion()) {
+      relocated.getPurityBuilder().setIsProbed(true);
+    }
+    addCandidate(
+        sourceRun,
+        relocated.build(),
+        isForeign && shared.needsProbe() && !relocated.getPurity().getIsProbed());
+  }
+
+  /** Has the task probed, unless a later candidate is a hit. */
+  void recordProbe(String sourceRun) {
+    verdict.setDecided(
+        Explanation.newBuilder()
+            .setIsProbe(true)
+            .setReason(
+                "the result in run %s is valid unless the source uses the path of the project"
+                    .formatted(sourceRun)));
   }
 
   Optional<Candidate> takeCandidate() {

@@ -12,6 +12,9 @@ final class Candidate {
   final String sourceRun;
   final AttemptResult result;
 
+  /** It is from another checkout, and may depend on the path through the preprocessor. */
+  final boolean needsProbe;
+
   /** Workers on distinct machines. */
   List<WorkerAddress> holders = List.of();
 
@@ -22,7 +25,8 @@ final class Candidate {
 
   private boolean rejected;
 
-  Candidate(CacheLookup lookup, String sourceRun, AttemptResult result) {
+  Candidate(CacheLookup lookup, String sourceRun, AttemptResult result, boolean needsProbe) {
+    this.needsProbe = needsProbe;
     this.lookup = lookup;
     this.sourceRun = sourceRun;
     this.result = result;

@@ -73,6 +73,10 @@ final class CandidateBatch {
     candidates.removeIf(Candidate::isRejected);
     compareHosts();
     candidates.removeIf(Candidate::isRejected);
+    candidates.stream()
+        .filter(candidate -> candidate.needsProbe)
+        .forEach(candidate -> candidate.lookup.recordProbe(candidate.sourceRun));
+    candidates.removeIf(candidate -> candidate.needsProbe);
     pinBundles();
   }
 
@@ -157,6 +161,13 @@ final class CandidateBatch {
     }
     candidate.hostObservations =
         observations.stream().filter(observation -> !view.covers(observation.getPath())).toList();
+    String project = candidate.result.getObservations().getRelocation().getTo();
+    if (!project.isEmpty()
+        && candidate.hostObservations.stream()
+            .anyMatch(read -> read.getPath().startsWith(project))) {
+      candidate.markRejected("it has read a host file whose path starts with " + project);
+      return;
+    }
     candidate.reused = candidate.result.toBuilder();
     candidate
         .reused

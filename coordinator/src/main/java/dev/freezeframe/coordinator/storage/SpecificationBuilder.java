@@ -1,5 +1,7 @@
 package dev.freezeframe.coordinator.storage;
 
+import dev.freezeframe.action.CommandPortability;
+import dev.freezeframe.action.ProjectDirectory;
 import dev.freezeframe.coordinator.reuse.PrivateInputs;
 import dev.freezeframe.coordinator.reuse.SavedEntry;
 import dev.freezeframe.coordinator.state.RunView;
@@ -60,6 +62,14 @@ final class SpecificationBuilder {
         .setIsRemoteAction(plan.hasRemoteAction())
         .addAllOutputs(plan.getOutputsList())
         .addAllNestedOutputs(plan.getNestedOutputsList());
+    if (run.tasks().get(task).getCurrent().getExplanation().getIsProbe()) {
+      specification
+          .setIsProbe(true)
+          .setCommand(
+              ProjectDirectory.findDirectory(graph.getPlan().getSettings().getWorkspace())
+                  .flatMap(project -> CommandPortability.formatProbe(plan, project))
+                  .orElse("false"));
+    }
     for (int sender : graph.getSenders(task)) {
       specification.putSenderNames(sender, graph.getTaskName(sender));
     }

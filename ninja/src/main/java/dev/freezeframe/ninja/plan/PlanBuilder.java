@@ -54,6 +54,7 @@ public final class PlanBuilder {
   private final RecipeHashes recipes;
   private final FileDigests digests;
   private final BuildOptions options;
+  private final CommandRewriter commands;
   private final boolean hasDyndep;
   private final boolean omitsValidEdges;
   private final WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
@@ -67,7 +68,9 @@ public final class PlanBuilder {
       RecipeHashes recipes,
       FileDigests digests,
       BuildOptions options,
+      CommandRewriter commands,
       boolean omitsValidEdges) {
+    this.commands = commands;
     this.graph = graph;
     this.neededEdges = neededEdges;
     this.history = history;
@@ -199,7 +202,7 @@ public final class PlanBuilder {
             .filter(elapsedMs -> elapsedMs > 0);
     TaskPlan.Builder task =
         options
-            .createTask(edge.getName(), recipe.command())
+            .createTask(edge.getName(), commands.rewriteCommand(recipe.command()))
             .setEdge(describeEdge(edge, recipe))
             .addAllSources(sources)
             .addAllOutputs(edge.outputs())

@@ -1,6 +1,7 @@
 package dev.freezeframe.ninja.result;
 
 import dev.freezeframe.action.ObservationReader;
+import dev.freezeframe.action.ProjectDirectory;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
@@ -9,6 +10,7 @@ import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.EdgeResult;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.Relocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -47,7 +49,8 @@ public record StagedResult(
           && output.hasFile()
           && output.getPath().equals(result.getEdge().getDepfile())) {
         depfileInputs =
-            Depfiles.parseInputs(files.readFile(name).toStringUtf8(), edge.get(), graph);
+            Depfiles.parseInputs(
+                relocateText(files.readFile(name).toStringUtf8(), result), edge.get(), graph);
       }
       if (!isDiscardedDepfile(output, result.getEdge())) {
         files.stageFile(name);
@@ -66,6 +69,16 @@ public record StagedResult(
             : reader.loadObservations(result.getPartialObservations(), table);
     return new StagedResult(
         result, files.getStagingDirectory(), depfileInputs, observations, knownReads);
+  }
+
+  /**
+   * Returns {@code text}, from the log or depfile of {@code result}, with this checkout's paths.
+   */
+  public static String relocateText(String text, EdgeResult result) {
+    Relocation relocation = result.getObservations().getRelocation();
+    return relocation.getFrom().isEmpty()
+        ? text
+        : new ProjectDirectory(relocation.getFrom()).replacePath(text, relocation.getTo());
   }
 
   public StagedResult replaceDependencies(List<Integer> dependencies) {

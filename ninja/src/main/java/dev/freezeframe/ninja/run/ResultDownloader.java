@@ -255,7 +255,7 @@ final class ResultDownloader {
     TaskOutputText.printLines(
         Files.newInputStream(staged.getLogFile()),
         line -> {
-          lines.add(line);
+          lines.add(StagedResult.relocateText(line, staged.result()));
           if (lines.size() == LINES_PER_WRITE) {
             console.printLines(lines);
             lines.clear();

@@ -9,6 +9,7 @@ import dev.freezeframe.ninja.local.LocalPlan;
 import dev.freezeframe.ninja.local.NinjaState;
 import dev.freezeframe.ninja.manifest.BuildEdge;
 import dev.freezeframe.ninja.manifest.BuildGraph;
+import dev.freezeframe.ninja.plan.CommandRewriter;
 import dev.freezeframe.ninja.plan.NeededEdges;
 import dev.freezeframe.ninja.plan.OmittedEdges;
 import dev.freezeframe.ninja.plan.PlanBuilder;
@@ -218,7 +219,15 @@ final class RunPlanner {
             .addAllScratchGlobs(ScratchGlobs.listGlobs(tests.isPresent()))
             .build();
     PlanBuilder builder =
-        new PlanBuilder(graph, edges, history, recipes, digests, options, !omittedEdges.isEmpty());
+        new PlanBuilder(
+            graph,
+            edges,
+            history,
+            recipes,
+            digests,
+            options,
+            new CommandRewriter(options, workspace),
+            !omittedEdges.isEmpty());
     return Optional.of(
         new PlannedRun(
             workspace,
@@ -280,6 +289,7 @@ final class RunPlanner {
     if (options.rebuild()
         || !System.getenv().entrySet().containsAll(options.environment().entrySet())
         || !options.labels().isEmpty()
+        || options.fixedPath().isPresent()
         || !new AdoptedResults(graph, localFiles, recipes, getNinjaState(graph))
             .adoptResults(history)) {
       return false;

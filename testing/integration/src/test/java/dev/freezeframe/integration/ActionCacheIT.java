@@ -48,14 +48,16 @@ class ActionCacheIT {
         #warning replayed
         char padding[1 << 20] = {1};
         int get_value(void) { return VALUE * FACTOR; }
-        """);
+        """
+            + defineOrigin("value_origin"));
     project.writeFile(
         "main.c",
         """
         #include <stdio.h>
         int get_value(void);
         int main(void) { printf("%d", get_value()); }
-        """);
+        """
+            + defineOrigin("main_origin"));
     project.writeManifest(
         """
         build main.o: cc ../main.c
@@ -321,5 +323,10 @@ class ActionCacheIT {
   private static void writeScript(Path file, String command) throws IOException {
     Files.writeString(file, "#!/bin/sh\n" + command + "\n");
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwxr-xr-x"));
+  }
+
+  /** Keeps the projects of the tests, which use one cluster, from sharing results. */
+  private String defineOrigin(String variable) {
+    return "const char *%s = \"%s\";\n".formatted(variable, project.directory());
   }
 }

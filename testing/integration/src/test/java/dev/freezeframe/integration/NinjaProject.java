@@ -68,6 +68,7 @@ record NinjaProject(TestCluster cluster, Path directory) {
         Map.of(),
         Map.of(),
         List.of(),
+        Optional.empty(),
         false,
         Optional.empty(),
         0,

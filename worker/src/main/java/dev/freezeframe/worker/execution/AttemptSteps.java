@@ -203,6 +203,9 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
 
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
+    if (specification.getIsProbe()) {
+      return Terminations.describeProbe(Terminations.isSuccess(reported));
+    }
     Termination termination = applyFullDisk(applyBrokenDisk(checkTermination(reported)));
     return findRecorder()
         .map(recorder -> Terminations.applyInterference(termination, recorder))
@@ -373,7 +376,10 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
               .toBuilder()
               .addAllUncheckedReadPathIds(listUncheckedReads(termination))
               .build();
-      return ResultPurity.addPurity(result, specification, findRecorder(), storage.getStore());
+      return workspace.addPortability(
+          ResultPurity.addPurity(result, specification, findRecorder(), storage.getStore()),
+          specification,
+          observations.orElse(List.of()));
     } catch (IOException | RuntimeException | StackOverflowError e) {
       if (Terminations.isSuccess(termination)) {
         return saveFiles(describeOutputFailure(e, termination), /* withOutputs= */ false);

@@ -129,7 +129,7 @@ final class RootMounts {
     return BuildScopes.createScope(complete.build(), createView());
   }
 
-  private LayerView createView() throws IOException {
+  LayerView createView() throws IOException {
     return new LayerView(layout, layers, storage.getLayerIndex(), storage.getDigests());
   }
 

@@ -167,4 +167,15 @@ final class Terminations {
   private static boolean mentionsAny(String text, String... errors) {
     return Arrays.stream(errors).anyMatch(text::contains);
   }
+
+  /** A probe has no result, so the task needs another attempt. */
+  static Termination describeProbe(boolean hasPassed) {
+    return Termination.newBuilder()
+        .setCause(Termination.Cause.LOST)
+        .setProbePassed(hasPassed)
+        .setMessage(
+            "only preprocessed its source, which %s the path of the project"
+                .formatted(hasPassed ? "does not use" : "may use"))
+        .build();
+  }
 }

@@ -4,8 +4,10 @@ import dev.freezeframe.action.LocalTools;
 import dev.freezeframe.action.ScratchPaths;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.worker.cache.ResultPortability;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.WorkflowObserver;
@@ -250,6 +252,21 @@ final class Workspace {
     return recorder.isPresent()
         ? observer.observeInputsAndHost(recorder.get(), privateOutputs, storage.getDigests())
         : Optional.of(observer.observeInputs());
+  }
+
+  /** Adds the finding of {@link ResultPortability} if {@code result} is the pure one of an edge. */
+  AttemptResult addPortability(
+      AttemptResult result, AttemptSpecification specification, List<Observation> observations)
+      throws IOException {
+    return roots.isEmpty() || !result.getPurity().hasSearchPathHash()
+        ? result
+        : ResultPortability.addPortability(
+            result,
+            specification.getOverlay(),
+            observations,
+            recorder.orElseThrow(),
+            roots.get().createView(),
+            storage.getStore());
   }
 
   /** Returns the known reads of an edge for which {@link #collectObservations} returns nothing. */

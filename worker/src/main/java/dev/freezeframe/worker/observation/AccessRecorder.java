@@ -64,6 +64,8 @@ public final class AccessRecorder implements SystemCallHandler {
   private @Nullable CallArguments arguments;
   private boolean hasInterruptedCall;
   private volatile Set<String> replacedPaths = Set.of();
+  private volatile Set<String> crossedDirectories = Set.of();
+  private volatile Set<String> executedPaths = Set.of();
   private volatile Optional<String> hiddenRead = Optional.empty();
   private volatile TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
   private volatile Optional<AllocationObserver> allocations = Optional.empty();
@@ -148,6 +150,8 @@ public final class AccessRecorder implements SystemCallHandler {
       var collector = new ObservationCollector(files, startTime);
       List<Observation> observations = collector.collectObservations(accesses);
       replacedPaths = collector.getReplacedPaths();
+      crossedDirectories = collector.getCrossedDirectories();
+      executedPaths = collector.getExecutedPaths();
       hiddenRead = collector.findHiddenRead();
       return Optional.of(observations);
     } catch (IOException e) {
@@ -188,6 +192,18 @@ public final class AccessRecorder implements SystemCallHandler {
    */
   public boolean hasReplacedFile(String path) {
     return replacedPaths.contains(path);
+  }
+
+  /**
+   * Like {@link #hasReplacedFile}, for a directory that it has left by ".." or entered by an alias.
+   */
+  public boolean hasCrossedDirectory(String path) {
+    return crossedDirectories.contains(path);
+  }
+
+  /** Like {@link #hasReplacedFile}, for a program that it has executed. */
+  public boolean hasExecuted(String path) {
+    return executedPaths.contains(path);
   }
 
   /**

@@ -25,6 +25,9 @@ final class AccessResolver {
     private Set<String> paths = Set.of();
     private boolean dependsOnChanges;
 
+    /** The last name is that of a link. */
+    private boolean followsLink;
+
     /** Normalized, and empty if the lookup fails at ".." or in a cycle of links. */
     Set<String> getPaths() {
       return paths;
@@ -58,6 +61,7 @@ final class AccessResolver {
   private final InitialFiles files;
   private final CreatedPaths created;
   private final Set<String> traversedPaths = new HashSet<>();
+  private final Set<String> indirectPaths = new HashSet<>();
   private final Map<String, Resolution> directories = new HashMap<>();
   private final Set<String> linksInProgress = new HashSet<>();
   private int followedLinkCount;
@@ -71,6 +75,11 @@ final class AccessResolver {
   /** Returns every link that a lookup has followed, and every directory that it left by "..". */
   Set<String> getTraversedPaths() {
     return traversedPaths;
+  }
+
+  /** Returns the directories that a lookup has entered other than by spelling their real path. */
+  Set<String> getIndirectPaths() {
+    return indirectPaths;
   }
 
   Resolution resolvePath(String path, boolean followsLink) throws IOException {
@@ -94,8 +103,13 @@ final class AccessResolver {
   private Resolution resolveNames(String directory, String relativePath) throws IOException {
     var result = new Resolution();
     result.addPath(directory);
+    boolean isLiteral = directory.equals("/") && !relativePath.contains("//");
     for (String name : relativePath.split("/", -1)) {
+      if (!isLiteral) {
+        result.paths.forEach(parent -> indirectPaths.add(CallArguments.joinPath(parent, name)));
+      }
       result = resolveName(result, name, /* followsLink= */ true);
+      isLiteral &= !name.equals(".") && !name.equals("..") && !result.followsLink;
     }
     return result;
   }
@@ -151,6 +165,7 @@ final class AccessResolver {
       return;
     }
     traversedPaths.add(path);
+    result.followsLink = true;
     for (String target : targets) {
       if (++followedLinkCount > MAX_LINKS_PER_LOOKUP) {
         throw new UnobservableException("a lookup follows over " + MAX_LINKS_PER_LOOKUP + " links");

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,9 @@ final class ObservationCollector {
   private final Map<Observation.Kind, Map<String, Evidence>> questions =
       new EnumMap<>(Observation.Kind.class);
 
+  private final Set<String> executedPaths = new HashSet<>();
+  private final Set<String> crossedDirectories = new HashSet<>();
+
   ObservationCollector(InitialFiles files, Instant startTime) {
     this.files = files;
     this.hostChanges = new HostChanges(files.getHost(), startTime);
@@ -62,6 +66,16 @@ final class ObservationCollector {
     return replacedFiles.getPaths();
   }
 
+  /** Returns the directories that a lookup has left by "..", or has entered by another name. */
+  Set<String> getCrossedDirectories() {
+    return crossedDirectories;
+  }
+
+  /** Returns the resolved paths of the programs that the task has executed. */
+  Set<String> getExecutedPaths() {
+    return executedPaths;
+  }
+
   /** Returns the observations sorted by path, so that equal reads give equal bytes. */
   List<Observation> collectObservations(SequencedMap<FileAccess, Lookup> accesses)
       throws IOException {
@@ -70,9 +84,14 @@ final class ObservationCollector {
     var resolver = new AccessResolver(files, created);
     for (Map.Entry<FileAccess, Lookup> entry : accesses.entrySet()) {
       FileAccess access = entry.getKey();
-      addAccess(
-          access, entry.getValue(), resolver.resolvePath(access.path(), access.followsLink()));
+      var resolution = resolver.resolvePath(access.path(), access.followsLink());
+      addAccess(access, entry.getValue(), resolution);
+      if (access.operation() == FileAccess.Operation.EXECUTE) {
+        executedPaths.addAll(resolution.getPaths());
+      }
     }
+    crossedDirectories.addAll(resolver.getTraversedPaths());
+    crossedDirectories.addAll(resolver.getIndirectPaths());
     for (String input : files.getScope().declaredInputs()) {
       for (String path : resolver.resolvePath(input, /* followsLink= */ true).getPaths()) {
         addTree(path);

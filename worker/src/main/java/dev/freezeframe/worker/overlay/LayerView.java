@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.worker.overlay.LayerIndex.Node;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -93,6 +94,18 @@ public final class LayerView implements FileView {
       }
     }
     return children;
+  }
+
+  /** Returns where the regular file {@code path} is in the layers. */
+  public Path locateFile(String path) throws IOException {
+    int separator = path.lastIndexOf('/');
+    findEntry(path.substring(0, separator));
+    return findChild(
+            directories.getOrDefault(path.substring(0, separator), List.of()),
+            path.substring(separator + 1))
+        .orElseThrow(() -> new NoSuchFileException(path))
+        .getStatus()
+        .path();
   }
 
   private Optional<FileEntry> readEntry(String path) throws IOException {

@@ -111,7 +111,7 @@ public final class TaskExplanations {
     return switch (termination.getCause()) {
       case SUCCESS -> "was superseded for a cause that was not recorded";
       case DISTURBED -> "was disturbed: " + termination.getMessage();
-      case LOST -> "was lost: " + termination.getMessage();
+      case LOST -> (termination.hasProbePassed() ? "" : "was lost: ") + termination.getMessage();
       default -> "failed: " + termination.getMessage();
     };
   }
