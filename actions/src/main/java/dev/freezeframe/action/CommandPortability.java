@@ -106,7 +106,7 @@ public enum CommandPortability {
         mapsFileNames |=
             !map.group("kind").equals("debug")
                 && List.of(project.path(), project.path() + "/").contains(map.group("old"));
-      } else if (word.contains(project.path())) {
+      } else if (word.contains(project.path()) && !project.isRepeatedIn(word)) {
         if (word.startsWith("-D") || (index > 0 && words.get(index - 1).equals("-D"))) {
           definesMacro = true;
         } else if (FILE_ARGUMENT.matcher(word).matches()) {

@@ -19,6 +19,9 @@ public record ProjectDirectory(String path) {
 
   private static final String SEPARATORS = " \t\n\"'=,:@";
 
+  /** CMake repeats the absolute path of an external source below this, in that of its object. */
+  private static final String OBJECT_DIRECTORY_SUFFIX = ".dir";
+
   /**
    * Returns the nearest directory that has the source and build directories. The repository of a
    * linked work tree does not count.
@@ -45,11 +48,27 @@ public record ProjectDirectory(String path) {
         .map(ProjectDirectory::new);
   }
 
-  /** Returns the absolute {@code file} as it is named after {@code relocation}. */
+  /** Returns the absolute or relative {@code file} as it is named after {@code relocation}. */
   public static String relocatePath(String file, Relocation relocation) {
-    return !relocation.getFrom().isEmpty() && FileTrees.isWithin(file, relocation.getFrom())
-        ? relocation.getTo() + file.substring(relocation.getFrom().length())
-        : file;
+    String from = relocation.getFrom();
+    if (from.isEmpty()) {
+      return file;
+    }
+    String prefix = FileTrees.isWithin(file, from) ? relocation.getTo() : "";
+    return prefix
+        + file.substring(prefix.isEmpty() ? 0 : from.length())
+            .replace(
+                OBJECT_DIRECTORY_SUFFIX + from + "/",
+                OBJECT_DIRECTORY_SUFFIX + relocation.getTo() + "/");
+  }
+
+  /**
+   * Returns whether the relative {@code file} is an object or depfile that CMake names after the
+   * path.
+   */
+  public boolean isRepeatedIn(String file) {
+    return file.matches("[^-/=][^=]*\\.(o|obj|d)")
+        && file.contains(OBJECT_DIRECTORY_SUFFIX + path + "/");
   }
 
   public boolean containsPath(String absolutePath) {
@@ -61,7 +80,10 @@ public record ProjectDirectory(String path) {
     return replacePath(text, PLACEHOLDER);
   }
 
-  /** Replaces the occurrences in {@code text} that certainly begin a path in this directory. */
+  /**
+   * Replaces the occurrences in {@code text} that certainly begin a path in this directory, or
+   * repeat one.
+   */
   public String replacePath(String text, String replacement) {
     StringBuilder replaced = new StringBuilder();
     int copiedEnd = 0;
@@ -72,7 +94,10 @@ public record ProjectDirectory(String path) {
               || text.charAt(end) == '/'
               || text.startsWith("\\\"", end)
               || SEPARATORS.indexOf(text.charAt(end)) >= 0;
-      if (start >= copiedEnd && endsName && beginsPath(text, start)) {
+      boolean isInObjectPath =
+          text.startsWith(OBJECT_DIRECTORY_SUFFIX, start - OBJECT_DIRECTORY_SUFFIX.length())
+              && text.startsWith("/", end);
+      if (start >= copiedEnd && endsName && (isInObjectPath || beginsPath(text, start))) {
         replaced.append(text, copiedEnd, start).append(replacement);
         copiedEnd = end;
       }

@@ -2,6 +2,7 @@ package dev.freezeframe.action;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.protocol.Relocation;
 import dev.freezeframe.protocol.TaskPlan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,10 @@ class CommandPortabilityTest {
           cc a.o -Wl,-rpath,/home/a/build /home/a/lib.so -o app        | PORTABLE
           cd /home/a/build && cc -c ../a.c -o a.o                      | PORTABLE
           cc -ffile-prefix-map=/home/a=. -c /home/a/a.c -o a.o         | PORTABLE
+          cc t.dir/home/a/a.c.o -o app                                 | PORTABLE
           cc -c /home/a/a.c -o a.o                                     | NEEDS_PROBE
+          cc -MF t.dir/home/a/a.d -o t.dir/home/a/a.o -c /home/a/a.c   | NEEDS_PROBE
+          cc -c t.dir/home/a/a.c -o a.o                                | BOUND
           cc -I /home/a/include -c ../a.c -o a.o                       | NEEDS_PROBE
           cc -fdebug-prefix-map=/home/a=. -c /home/a/a.c -o a.o        | NEEDS_PROBE
           cc -ffile-prefix-map=/home/a/x=. -c /home/a/a.c -o a.o       | NEEDS_PROBE
@@ -47,6 +51,20 @@ class CommandPortabilityTest {
                 "#"))
         .isEqualTo(
             "# -I#/x -DX=\\\"#\\\" x:#/y /home/ab /home/a-1 x/home/a ../home/a /x/home/a x-y/home/a");
+  }
+
+  @Test
+  void relocatesTheObjectsThatCmakeNamesAfterAnExternalSource() {
+    Relocation relocation = Relocation.newBuilder().setFrom("/home/a").setTo("/b").build();
+
+    assertThat(ProjectDirectory.relocatePath("/home/a/build/t.dir/home/a/x.o", relocation))
+        .isEqualTo("/b/build/t.dir/b/x.o");
+    assertThat(ProjectDirectory.relocatePath("t.dir/home/a/x.o", relocation))
+        .isEqualTo("t.dir/b/x.o");
+    assertThat(ProjectDirectory.relocatePath("/home/ab/t.dir/home/ab/x.o", relocation))
+        .isEqualTo("/home/ab/t.dir/home/ab/x.o");
+    assertThat(PROJECT.maskPath("cc -o t.dir/home/a/x.o -c /home/a/x.c"))
+        .isEqualTo(new ProjectDirectory("/b").maskPath("cc -o t.dir/b/x.o -c /b/x.c"));
   }
 
   @Test

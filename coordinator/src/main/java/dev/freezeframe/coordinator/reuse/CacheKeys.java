@@ -84,14 +84,15 @@ final class CacheKeys {
     String text =
         joinFields(
             Stream.of(
-                plan.getName(),
+                maskPath.apply(plan.getName()),
                 maskPath.apply(plan.getCommand()),
                 joinMap(plan.getEnvironmentMap(), maskPath),
                 joinFields(plan.getHostPathsList().stream()),
                 joinMap(plan.getRequirements().getLabelsMap(), value -> value),
                 joinFields(
                     Stream.concat(
-                        plan.getOutputsList().stream(), plan.getNestedOutputsList().stream())),
+                            plan.getOutputsList().stream(), plan.getNestedOutputsList().stream())
+                        .map(maskPath)),
                 joinFields(
                     Stream.concat(
                             plan.getSourcesList().stream().map(CacheKeys::describeSource),
@@ -100,7 +101,7 @@ final class CacheKeys {
                         .sorted()),
                 maskPath.apply(buildDirectory),
                 scope,
-                edge.getDepfile(),
+                maskPath.apply(edge.getDepfile()),
                 edge.getResponseFile(),
                 maskPath.apply(edge.getResponseFileContent()),
                 Boolean.toString(edge.getObservesTimestamps())));

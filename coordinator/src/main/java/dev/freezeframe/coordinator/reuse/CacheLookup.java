@@ -1,11 +1,14 @@
 package dev.freezeframe.coordinator.reuse;
 
+import dev.freezeframe.action.ProjectDirectory;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Explanation;
+import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.Relocation;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
 import java.util.ArrayDeque;
@@ -51,6 +54,19 @@ final class CacheLookup {
     TaskState state = run.tasks().get(getTask());
     String origin = result.getPurity().getPortableDirectory();
     AttemptResult.Builder relocated = result.toBuilder();
+    // The observations have the paths of the execution, and the outputs those of the source run.
+    Relocation outputRelocation =
+        Relocation.newBuilder()
+            .setFrom(
+                result.getObservations().hasRelocation()
+                    ? result.getObservations().getRelocation().getTo()
+                    : origin)
+            .setTo(shared.project().path())
+            .build();
+    for (FileEntry.Builder output :
+        relocated.getSavedBuilder().getBundleBuilder().getEntriesBuilderList()) {
+      output.setPath(ProjectDirectory.relocatePath(output.getPath(), outputRelocation));
+    }
     relocated.getObservationsBuilder().clearRelocation();
     boolean isForeign = !origin.equals(shared.project().path());
     if (isForeign) {

@@ -7,6 +7,7 @@ import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -118,6 +119,26 @@ class SharedCacheIT {
     bob.writeFile("value.h", "#define VALUE 3\n");
     assertThat(bob.runScript("ninja -C build -n")).contains("[1/1]");
     assertThat(bob.buildTargets()).containsExactly("warning.o");
+  }
+
+  @Test
+  void objectsThatAreNamedAfterThePathAreShared() throws IOException {
+    String edges =
+        """
+        build app.dir$root/main.o: compile $root/main.c
+        build app: link app.dir$root/main.o
+        """;
+    for (NinjaProject project : List.of(alice, bob)) {
+      writeProject(project, edges);
+      // CMake creates it when it configures the project.
+      Files.createDirectories(project.resolveOutput("app.dir" + project.directory()));
+    }
+    alice.buildTargets();
+
+    assertThat(listHits(bob.runNinja())).containsKey("app.dir" + bob.directory() + "/main.o");
+    assertThat(bob.resolveOutput("app.dir" + alice.directory())).doesNotExist();
+    assertThat(bob.buildTargets()).isEmpty();
+    assertThat(bob.runScript("build/app; echo $?")).isEqualTo("1\n");
   }
 
   @Test

@@ -85,6 +85,11 @@ public final class ResultPortability {
 
   private boolean areOutputsPortable(List<FileEntry> outputs) throws IOException {
     EdgePlan edge = overlay.getEdge();
+    // The directories on the way to such a file would be others.
+    if (outputs.stream().anyMatch(output -> project.isRepeatedIn(output.getPath()))
+        && outputs.stream().anyMatch(FileEntry::hasDirectory)) {
+      return false;
+    }
     for (FileEntry output : outputs) {
       boolean isDepfile = output.getPath().equals(edge.getDepfile());
       if (output.getPath().startsWith("/") || output.hasSymlinkTarget()) {
