@@ -140,7 +140,10 @@ public final class AttemptManager {
       SpeculationManager.promoteDuplicate(
           run, task, AttemptState.SupersessionCause.OVERTAKEN, cluster);
     }
-    if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
+    if (SparedAttempts.mustDiscardResult(run.getTask(task), result)) {
+      Supersession.supersedeWithConsumers(
+          run, List.of(task), AttemptState.SupersessionCause.INPUTS_CHANGED, cluster);
+    } else if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
       SpeculationManager.discardDuplicate(run, task);
       if (result.getTermination().hasProbePassed()) {
         finishProbe(run, task, result);
@@ -149,7 +152,7 @@ public final class AttemptManager {
       }
     } else if (isSavedSuccess(result, run.getTask(task).getCurrent())) {
       SpeculationManager.discardDuplicate(run, task);
-      if (needsReadCheck(run, task, result)) {
+      if (needsReadCheck(run, task, result) || SparedAttempts.isSpared(run.getTask(task))) {
         storeUncheckedSuccess(run, task, result);
       } else {
         InferredOrder.recordUnknownReads(run, task, result);
@@ -228,7 +231,8 @@ public final class AttemptManager {
             .setRevalidation(
                 Revalidation.newBuilder()
                     .setChecksReads(true)
-                    .setExecutedViewVersion(state.getViewVersion() + 1)
+                    .setExecutedViewVersion(
+                        state.getViewVersion() + (SparedAttempts.isSpared(state) ? 0 : 1))
                     .setStale(
                         state.getCurrent().toBuilder()
                             .setResult(result)

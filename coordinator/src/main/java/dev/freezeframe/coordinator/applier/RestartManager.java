@@ -165,6 +165,7 @@ public final class RestartManager {
       run.setHeader(replaceSources(run.getHeader(), restart.getSources()));
     }
     Supersession.applyPlan(run, plan, cluster);
+    SparedAttempts.markAttempts(run, plan.spared, restart.getSources());
     DyndepEdges.removeAfterRestart(run, restart, cluster);
     if (restart.hasAddedInputs()) {
       BitSet ancestors = run.getGraph().findAncestors(IntStream.of(restart.getTask()));

@@ -179,7 +179,11 @@ public final class Supersession {
       long nowMs = cluster.getRunningTimeMs(run);
       AttemptState.Builder superseded =
           removeOutputs(
-              attempt.toBuilder().clearSandboxRetained().clearUncommittedInputs().clearSuspended());
+              attempt.toBuilder()
+                  .clearSandboxRetained()
+                  .clearUncommittedInputs()
+                  .clearSuspended()
+                  .clearReplacedSources());
       if (run.hasSuspendedTasks()
           && !state.getRevalidation().getChecksReads()
           && (state.getPhase() == TaskState.Phase.SUCCEEDED || TaskStates.isStale(state))) {

@@ -60,6 +60,9 @@ public final class SupersessionPlan {
   /** The live attempts that become suspended. */
   final BitSet suspended = new BitSet();
 
+  /** The live readers of replaced sources that continue, unless an ancestor supersedes them. */
+  final BitSet spared = new BitSet();
+
   private SupersessionPlan(
       Run run, boolean isBeforeVersion3, Exemption exemption, boolean rerunsConsumers) {
     this.run = run;
@@ -128,7 +131,10 @@ public final class SupersessionPlan {
       plan.causesByRoot.put(task, AttemptState.SupersessionCause.RESTARTED);
       plan.addTask(task, false);
     }
-    restart.getSources().getReadersList().forEach(reader -> plan.addTask(reader, true));
+    plan.spared.or(SparedAttempts.findTasks(run, restart));
+    restart.getSources().getReadersList().stream()
+        .filter(reader -> !plan.spared.get(reader))
+        .forEach(reader -> plan.addTask(reader, true));
     if (RunStates.isFinished(run.getHeader()) && !isBeforeVersion3) {
       plan.addReceiversOfStoppedSenders();
     }

@@ -130,6 +130,7 @@ final class RunChanges {
             .setSaveRound(state.getSaveRound())
             .setAwaitsProducers(state.getUncommittedInputsCount() > 0)
             .setSuspended(state.getSuspended())
+            .addAllReplacedSources(state.getReplacedSourcesList())
             .setUpstreamRerunCount(state.getUpstreamRerunCount())
             .setTaskName(plan.getName())
             .setFollowsDisturbed(disturbedCount > 0)

@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
+import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.io.IOException;
@@ -76,7 +77,11 @@ record HostRevalidator(RunFiles files, HostComparer hostComparer) {
   }
 
   private boolean keepsEarlierResult(Verdict verdict) {
-    if (TaskStates.isFresh(files.getRun().tasks().get(verdict.getAttempt().getTask()))) {
+    TaskState state = files.getRun().tasks().get(verdict.getAttempt().getTask());
+    // A result that has only outlived a source is as new as a fresh one.
+    if (TaskStates.isFresh(state)
+        || (state.getRevalidation().getChecksReads()
+            && state.getRevalidation().getStale().getReplacedSourcesCount() > 0)) {
       return false;
     }
     return verdict.getDecided().getDecision() == Explanation.Decision.RESTORED

@@ -79,7 +79,10 @@ public sealed interface RestartFiles permits BuildRestartFiles, WorkflowRestartF
     if (replacements.isPresent()) {
       List<Integer> readers = files.findReaders(sources.build(), added.build());
       restart.setSources(
-          sources.addAllReaders(readers).setSupersessionCount(run.header().getSupersessionCount()));
+          sources
+              .addAllReaders(readers)
+              .setSparesLiveReaders(run.graph().hasSharedWorkspace())
+              .setSupersessionCount(run.header().getSupersessionCount()));
     }
   }
 

@@ -47,7 +47,10 @@ public final class VerdictFinder {
               .build();
         }
       }
-      boolean checksReads = run.tasks().get(task).getRevalidation().getChecksReads();
+      TaskState state = run.tasks().get(task);
+      boolean checksReads =
+          state.getRevalidation().getChecksReads()
+              && (state.hasOverride() || edge.getIsSequential());
       if (checksReads && !edge.getIsSequential()) {
         Set<String> observedPaths = UnorderedReads.loadObservedPaths(files, task);
         AddedInputs missing = UnorderedReads.findMissingInputs(run, task, observedPaths);

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -348,5 +349,45 @@ class NinjaRestartIT {
         "the run is submitted",
         () -> !cluster.runCommand("list").parseJson().path("runs").isEmpty());
     return new TestRun(cluster, "r-1");
+  }
+
+  @Test
+  void replacedSourceRerunsOnlyTheLiveEdgesThatReadIt() throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    TaskProbe probe = cluster.createProbe();
+    // An open of a FIFO waits without a timer, so the pause disturbs no task.
+    Path gates = cluster.createDirectory("gates");
+    project.runScript(
+        "git init -q && ln -s value.txt link.txt && cd %s && mkfifo unrelated late linked never"
+            .formatted(gates));
+    project.writeFile("value.txt", "old");
+    project.writeFile("start.sh", probe.createCommand("true"));
+    project.writeManifest(
+        """
+        build unrelated: sh
+          c = sh ../start.sh && : < %1$s/unrelated && touch unrelated
+        build hung: sh
+          c = cp ../value.txt hung && sh ../start.sh && { grep new hung || : < %1$s/never; }
+        build late: sh
+          c = sh ../start.sh && { [ $$FREEZEFRAME_ATTEMPT = 2 ] || : < %1$s/late; } && grep new ../value.txt > late
+        build linked: sh
+          c = sh ../start.sh && { [ $$FREEZEFRAME_ATTEMPT = 2 ] || : < %1$s/linked; } && cp ../link.txt linked
+        build last: sh unrelated hung late linked
+          c = cat hung late linked > last
+        """
+            .formatted(gates));
+    TestRun run = project.submitPaused();
+    run.runJson("break", "*", "--at", "failure");
+    run.resumeThroughApi();
+    List.of("unrelated", "hung", "late", "linked").forEach(probe::waitForStart);
+    run.pauseThroughApi();
+
+    run.runJson("restart", "last", "--source", "value.txt=" + project.writeFile("new.txt", "new"));
+    run.resumeThroughApi();
+    project.runScript("cd %s && : > unrelated && : > late && : > linked".formatted(gates));
+
+    run.waitUntilSucceeded();
+    assertThat(run.readArtifact("last")).isEqualTo("newnew\nnew");
+    assertThat(probe.listStartedAttempts("unrelated")).containsExactly(1);
   }
 }

@@ -181,7 +181,14 @@ final class SimulatedFiles {
         attempt.getResult().getSkipped()
             ? requireNonNull(previousReads.get(attempt.getResult().getObservations()))
             : getHistory(run, task).readFiles;
-    return !readFiles.equals(selectFiles(computeView(run, task), readFiles.keySet()));
+    // A live attempt may keep a replaced source. Its result is checked without this exemption.
+    List<String> exemptPaths =
+        run.getTasks(task).getPhase() == TaskState.Phase.ASSIGNED
+            ? attempt.getReplacedSourcesList()
+            : List.of();
+    return selectFiles(computeView(run, task), readFiles.keySet()).entrySet().stream()
+        .filter(file -> !exemptPaths.contains(BUILD_DIRECTORY + "/" + file.getKey()))
+        .anyMatch(file -> !file.getValue().equals(readFiles.get(file.getKey())));
   }
 
   private Map<String, String> computeView(RunSnapshot run, int task) {

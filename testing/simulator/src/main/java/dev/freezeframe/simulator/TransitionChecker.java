@@ -319,6 +319,15 @@ final class TransitionChecker {
         && !before.getPlan().equals(after.getPlan())) {
       // It has been ordered after another writer, and nothing says what it has read.
       affected.set(record.getAttemptFinished().getAttempt().getTask());
+    } else if (record.hasAttemptFinished()
+        && !record.getAttemptFinished().getResult().hasObservations()
+        && before
+                .getTasks(record.getAttemptFinished().getAttempt().getTask())
+                .getCurrent()
+                .getReplacedSourcesCount()
+            > 0) {
+      // It has outlived a source, and nothing says whether it has read that.
+      affected.set(record.getAttemptFinished().getAttempt().getTask());
     } else if (record.hasArtifactsLost()) {
       affected.set(record.getArtifactsLost().getTask());
     } else if (record.hasAttemptFinished()

@@ -83,6 +83,7 @@ public final class Attempt {
   private final AttemptPorts ports;
   private final FreezeControl freeze;
   private final BreakpointHold breakpoints;
+  private final ReplacedSourceHold replacedSources;
   private final ExecutionClock clock;
   private final PhaseClock phases;
   private final Deque<SafepointCall> safepointCalls = new ArrayDeque<>();
@@ -137,6 +138,8 @@ public final class Attempt {
     this.clock = new ExecutionClock(thread, context.getTickInterval());
     this.phases = new PhaseClock(thread);
     ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
+    this.replacedSources = new ReplacedSourceHold(ports.execution(), this::postEvent);
+    replacedSources.updateAssignment(assignment);
   }
 
   /** Takes the assignment's changes. They have their effect at the next {@link #reconcile}. */
@@ -150,6 +153,7 @@ public final class Attempt {
       timeoutStart = readTimeoutClock();
     }
     assignment = next;
+    replacedSources.updateAssignment(next);
     breakpoints.releaseThrough(next.getReleasedHitOrdinal());
     if (next.getDisposition() == Assignment.Disposition.REAP) {
       destroy();
@@ -290,6 +294,9 @@ public final class Attempt {
       // Its ancestors may need the slot.
       context.getSlots().releaseSlot(id);
     }
+    if (stage == Stage.EXECUTING && replacedSources.hasAccessedSource() && isSelected()) {
+      ports.execution().killProcesses();
+    }
     held = !mayAdvance();
     if (!held) {
       advanceStage();
@@ -368,6 +375,7 @@ public final class Attempt {
     return isSelected()
         && context.hasLease()
         && !breakpoints.isHeld()
+        && !(stage == Stage.EXECUTING && replacedSources.isHeld())
         && !isCurrentEpoch(endedStepEpoch);
   }
 
@@ -437,6 +445,8 @@ public final class Attempt {
     Termination.Cause cause = termination.orElseThrow().getCause();
     return cause == Termination.Cause.LOST
         || cause == Termination.Cause.DISTURBED
+        // The leader repeats such a failure with the new sources.
+        || (cause != Termination.Cause.SUCCESS && assignment.getReplacedSourcesCount() > 0)
         || breakpoints.evaluateBreakpoints(
             location ->
                 location.getKind() == Location.Kind.AFTER

@@ -81,6 +81,14 @@ public interface TaskExecution {
   /** Reports that a process has given up a call of the task API. Any thread may call it. */
   default void recordAbandonedCall() {}
 
+  /**
+   * Runs {@code onAccess} if the command may have accessed one of the absolute {@code paths}, and
+   * then {@code onChecked}. A later access fails, and runs {@code onAccess} too.
+   */
+  default void guardSources(List<String> paths, Runnable onAccess, Runnable onChecked) {
+    onChecked.run();
+  }
+
   /** Kills every process, stopped or not, and keeps the files. */
   void killProcesses();
 

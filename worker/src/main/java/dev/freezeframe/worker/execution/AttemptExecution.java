@@ -186,6 +186,15 @@ final class AttemptExecution implements TaskExecution {
   }
 
   @Override
+  public void guardSources(List<String> paths, Runnable onAccess, Runnable onChecked) {
+    pendingSteps.add(
+        () -> {
+          steps.guardSources(paths, onAccess);
+          onChecked.run();
+        });
+  }
+
+  @Override
   public void killProcesses() {
     sandbox.ifPresent(Sandbox::kill);
   }

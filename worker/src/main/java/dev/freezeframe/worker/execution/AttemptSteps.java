@@ -201,6 +201,18 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     }
   }
 
+  /** See {@link TaskExecution#guardSources}. An unobserved command may access any path. */
+  void guardSources(List<String> paths, Runnable onAccess) {
+    try {
+      if (findRecorder().isEmpty() || !workspace.tryGuardSources(paths, onAccess)) {
+        onAccess.run();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("cannot check the accesses to the replaced sources {}", paths, e);
+      onAccess.run();
+    }
+  }
+
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
     if (specification.getIsProbe()) {

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.worker.cache.ResultPortability;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
+import dev.freezeframe.worker.observation.ReplacedSourceGuard;
 import dev.freezeframe.worker.observation.WorkflowObserver;
 import dev.freezeframe.worker.overlay.BuildEnvironment;
 import dev.freezeframe.worker.overlay.ScratchDirectories;
@@ -233,6 +234,15 @@ final class Workspace {
     return privateDirectory
         .map(directory -> directory.estimateOutputBytes(privateOutputs))
         .orElse(0L);
+  }
+
+  /** See {@link ReplacedSourceGuard#guardSources}. Returns false without roots or a recorder. */
+  boolean tryGuardSources(List<String> paths, Runnable onAccess) throws IOException {
+    if (recorder.isEmpty() || roots.isEmpty()) {
+      return false;
+    }
+    recorder.get().getSourceGuard().guardSources(paths, roots.get().createView(), onAccess);
+    return true;
   }
 
   /** Returns what must see the command's system calls for {@link #collectObservations}. */

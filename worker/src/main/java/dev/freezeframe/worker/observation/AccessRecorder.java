@@ -59,6 +59,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private final DirectoryCopyUp copyUp;
   private final WorkingDirectoryCache workingDirectory = new WorkingDirectoryCache();
   private final ExistenceTests existenceTests = new ExistenceTests();
+  private final ReplacedSourceGuard sourceGuard = new ReplacedSourceGuard();
   private final PurityMonitor purity = new PurityMonitor();
   private Optional<String> incompletenessReason = Optional.of("it ran without the seccomp filter");
   private @Nullable CallArguments arguments;
@@ -108,6 +109,10 @@ public final class AccessRecorder implements SystemCallHandler {
     return hiddenRead;
   }
 
+  public ReplacedSourceGuard getSourceGuard() {
+    return sourceGuard;
+  }
+
   @Override
   public SeccompFilter getFilter() {
     return ObservedCall.FILTER;
@@ -145,6 +150,9 @@ public final class AccessRecorder implements SystemCallHandler {
     try {
       if (incompletenessReason.isPresent()) {
         throw new UnobservableException(incompletenessReason.get());
+      }
+      if (sourceGuard.refusesCalls()) {
+        throw new UnobservableException("its access to a replaced source was refused");
       }
       var files = new InitialFiles(scope, temporaryDirectories, hostDigests, accesses.size());
       var collector = new ObservationCollector(files, startTime);
@@ -262,7 +270,9 @@ public final class AccessRecorder implements SystemCallHandler {
       }
     } catch (IOException | RuntimeException e) {
       failure = Optional.of(String.valueOf(e.getMessage()));
+      sourceGuard.markIncomplete();
     }
+    refused |= sourceGuard.refusesCalls();
     if (!(refused ? listener.refuseCall() : listener.continueCall())) {
       // An interrupted call has not executed. If it is restarted, it arrives again.
       workingDirectory.invalidateDirectory();
@@ -351,6 +361,7 @@ public final class AccessRecorder implements SystemCallHandler {
     for (FileAccess decoded : CallDecoder.decodeCall(call, arguments)) {
       FileAccess access = existenceTests.classifyAccess(decoded, listener.getThreadId());
       if (accesses.putIfAbsent(access, FileAccess.Lookup.SKIPPED) == null) {
+        sourceGuard.recordAccess(access.path());
         purity.inspectAccess(access, arguments.root());
         mayHaveCreatedLink |=
             access.operation() == Operation.CREATE_LINK || access.operation() == Operation.MOVE;

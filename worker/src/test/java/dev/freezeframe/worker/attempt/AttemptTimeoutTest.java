@@ -2,23 +2,15 @@ package dev.freezeframe.worker.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.Assignment;
-import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Breakpoint;
-import dev.freezeframe.protocol.ChannelSource;
-import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.RunDirective;
-import dev.freezeframe.protocol.Termination;
-import dev.freezeframe.protocol.WorkerReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Checks on virtual time which intervals count toward an attempt's timeout. */
@@ -139,152 +131,5 @@ class AttemptTimeoutTest {
   private void advanceTime(Attempt attempt, Duration duration) {
     thread.advanceTime(duration);
     attempt.reconcile();
-  }
-
-  /** A run on a worker with a valid lease. */
-  private static final class FakeContext implements AttemptContext {
-    private final SlotQueue slots;
-    private final List<Breakpoint> breakpoints = new ArrayList<>();
-    private final WorkerReport.Builder report = WorkerReport.newBuilder();
-    private boolean hasLease = true;
-    private RunDirective.Mode mode = RunDirective.Mode.RUNNING;
-
-    FakeContext(SlotQueue slots) {
-      this.slots = slots;
-    }
-
-    @Override
-    public Duration getTickInterval() {
-      return Duration.ofSeconds(1);
-    }
-
-    @Override
-    public RunDirective getDirective() {
-      return RunDirective.newBuilder()
-          .setEpoch(1)
-          .setMode(mode)
-          .addAllBreakpoints(breakpoints)
-          .build();
-    }
-
-    @Override
-    public boolean hasLease() {
-      return hasLease;
-    }
-
-    @Override
-    public WorkerReport.Builder getNextReport() {
-      return report;
-    }
-
-    @Override
-    public WorkerReport.Builder getProgressReport() {
-      return getNextReport();
-    }
-
-    @Override
-    public SlotQueue getSlots() {
-      return slots;
-    }
-
-    @Override
-    public void onFreezeProgress() {}
-
-    @Override
-    public void requestClockRound() {}
-  }
-
-  /** Launches immediately, leaves the start event to the test and records a kill. */
-  private static final class FakePorts implements TaskExecution, TaskEndpoint {
-    private boolean killed;
-    private boolean gateOpen;
-    private boolean thawed;
-    private boolean postponesLaunch;
-    private Runnable onLaunched = () -> {};
-    private boolean postponesThaw;
-    private Runnable onThawed = () -> {};
-    private Duration frozenSenderTime = Duration.ZERO;
-
-    @Override
-    public long getUnconfirmedWaitNanos() {
-      return frozenSenderTime.toNanos();
-    }
-
-    @Override
-    public boolean tryAwaitThaw(Runnable callback) {
-      onThawed = callback;
-      return postponesThaw;
-    }
-
-    @Override
-    public void prepareLaunch(Runnable onPrepared) {
-      onPrepared.run();
-    }
-
-    @Override
-    public void launchCommand(Runnable callback) {
-      onLaunched = callback;
-      if (!postponesLaunch) {
-        callback.run();
-      }
-    }
-
-    @Override
-    public void killProcesses() {
-      killed = true;
-    }
-
-    @Override
-    public void stopProcesses(Runnable onStopped) {}
-
-    @Override
-    public void thawProcesses() {
-      thawed = true;
-    }
-
-    @Override
-    public void saveResult(Termination termination, Consumer<AttemptResult> onSaved) {}
-
-    @Override
-    public void destroySandbox(Runnable onReaped) {}
-
-    @Override
-    public void updateSource(ChannelSource source) {}
-
-    @Override
-    public void openGate(Gate gate) {
-      gateOpen = true;
-    }
-
-    @Override
-    public void closeGate() {
-      gateOpen = false;
-    }
-
-    @Override
-    public void awaitSafepoint(Runnable onSafepoint) {
-      onSafepoint.run();
-    }
-
-    @Override
-    public void recordCut(Epoch epoch) {}
-
-    @Override
-    public void describeCut(Acknowledgement.Builder acknowledgement, CopyBudget budget) {}
-
-    @Override
-    public Map<String, String> getVariables() {
-      return Map.of();
-    }
-
-    @Override
-    public boolean isPolling() {
-      return false;
-    }
-
-    @Override
-    public long getReceiveWaitNanos() {
-      return 0;
-    }
   }
 }

@@ -106,7 +106,7 @@ final class ObservedBuild implements AutoCloseable {
         .toList();
   }
 
-  private ObservationScope createScope() throws Exception {
+  ObservationScope createScope() throws Exception {
     var layer =
         new Layer(
             List.of(lowerLayer),
