@@ -26,7 +26,7 @@ public enum CommandPortability {
 
   private static final Pattern PREFIX_MAP =
       Pattern.compile(
-          "(?:.*,)?--?f?(?<kind>file|debug|macro)-prefix-map(?:=(?<old>[^=]*)=(?<new>.*))?.*",
+          "(?:-W[ap],(?:.*,)?)?--?f?(?<kind>file|debug|macro)-prefix-map(?:=(?<old>[^=]*)=(?<new>.*))?.*",
           Pattern.DOTALL);
 
   /** An operand, or an option whose value only says where a file is. */
@@ -42,6 +42,10 @@ public enum CommandPortability {
               + "|f|for|ftn|fpp|f\\d\\d)",
           Pattern.DOTALL);
 
+  /** With these, Clang stores a hash or a suffix of the source's path. */
+  private static final Pattern PATH_ENCODING_OPTION =
+      Pattern.compile("-fsanitize.*(hwaddress|strip-path-components).*");
+
   private static final Pattern RELATIVE_SYSTEM_DIRECTORY =
       Pattern.compile("(-isystem|-idirafter|-isysroot|--sysroot=?)(?![ \"']*+/)");
 
@@ -49,6 +53,11 @@ public enum CommandPortability {
   public static CommandPortability classifyTask(TaskPlan task, ProjectDirectory project) {
     List<List<String>> commands = SimpleCommands.splitCommands(task.getCommand()).orElse(List.of());
     List<String> fileWords = List.of(task.getEdge().getResponseFileContent().split("[\\s'\"]+"));
+    // A later tool could hide a path in an object that the command then deletes.
+    if (commands.stream().filter(PureEdges::isTool).count() > 1
+        && commands.stream().anyMatch(CommandPortability::hasSourceArgument)) {
+      return BOUND;
+    }
     boolean needsProbe = false;
     for (List<String> command : commands) {
       List<String> words = new ArrayList<>(command);
@@ -70,7 +79,7 @@ public enum CommandPortability {
 
   /**
    * GCC names a system header by its real path if that is shorter than the relative one. The result
-   * of such a {@code task} is shared only among projects whose paths have the same length.
+   * of such a {@code task} is shared only among projects whose paths have the same length, after a probe.
    */
   public static boolean dependsOnPathLength(TaskPlan task) {
     return RELATIVE_SYSTEM_DIRECTORY.matcher(task.getCommand()).find()
@@ -79,13 +88,14 @@ public enum CommandPortability {
 
   /**
    * Returns a command that only preprocesses the source of a task that {@link #NEEDS_PROBE}. It
-   * exits with 0 if the compiler gets neither the path nor a way to ask for it.
+   * exits with 0 if the compiler gets neither the path nor a way to ask for it. In Clang, the name
+   * of an unnamed type in {@code __PRETTY_FUNCTION__} is such a way.
    */
   public static Optional<String> formatProbe(TaskPlan task, ProjectDirectory project) {
     return findObjectFile(task)
         .map(
             file ->
-                "%s -w -E -P >/tmp/probe && { grep -qaF -e %s -e __builtin_FILE -e __builtin_source_location -- %s /tmp/probe; test $? = 1; }"
+                "test -z \"$(%s -w -E -P || echo failed)\" && { grep -qaF -e %s -e __builtin_FILE -e __builtin_source_location -e __PRETTY_FUNCTION__ -- %s; test $? = 1; }"
                     .formatted(task.getCommand(), project.path(), file));
   }
 
@@ -93,18 +103,21 @@ public enum CommandPortability {
       List<String> words, TaskPlan task, ProjectDirectory project) {
     boolean mapsFileNames = false;
     boolean namesFiles =
-        task.getEnvironmentMap().values().stream()
+        dependsOnPathLength(task) || task.getEnvironmentMap().values().stream()
             .anyMatch(value -> value.contains(project.path()));
     boolean definesMacro = false;
     for (int index = 0; index < words.size(); index++) {
       String word = words.get(index);
       Matcher map = PREFIX_MAP.matcher(word);
-      if (word.contains("-prefix-map") && map.matches()) {
+      if (PATH_ENCODING_OPTION.matcher(word).matches()) {
+        return BOUND;
+      } else if (word.contains("-prefix-map") && map.matches()) {
         if (!isPortableMap(map.group("old"), map.group("new"), project)) {
           return BOUND;
         }
+        // GNU Fortran does not apply a map to __FILE__.
         mapsFileNames |=
-            !map.group("kind").equals("debug")
+            !words.getFirst().matches(".*(gfortran|f95)[^/]*") && !map.group("kind").equals("debug")
                 && List.of(project.path(), project.path() + "/").contains(map.group("old"));
       } else if (word.contains(project.path()) && !project.isRepeatedIn(word)) {
         if (word.startsWith("-D") || (index > 0 && words.get(index - 1).equals("-D"))) {
@@ -117,9 +130,14 @@ public enum CommandPortability {
       }
     }
     return (definesMacro || (namesFiles && !mapsFileNames))
-            && words.stream().anyMatch(SOURCE_ARGUMENT.asMatchPredicate())
+            && hasSourceArgument(words)
         ? NEEDS_PROBE
         : PORTABLE;
+  }
+
+  private static boolean hasSourceArgument(List<String> words) {
+    return PurePrograms.isCompilerOrLinker(words.getFirst())
+        && words.stream().anyMatch(SOURCE_ARGUMENT.asMatchPredicate());
   }
 
   /** A map of a directory above the project would leave only a part of its path. */

@@ -19,6 +19,9 @@ public record ProjectDirectory(String path) {
 
   private static final String SEPARATORS = " \t\n\"'=,:@";
 
+  /** GCC ends each color code with the first, and Clang starts a diagnostic with the second. */
+  private static final List<String> COLOR_CODES = List.of("\033[K", "\033[1m");
+
   /** CMake repeats the absolute path of an external source below this, in that of its object. */
   private static final String OBJECT_DIRECTORY_SUFFIX = ".dir";
 
@@ -105,8 +108,11 @@ public record ProjectDirectory(String path) {
     return copiedEnd == 0 ? text : replaced.append(text, copiedEnd, text.length()).toString();
   }
 
-  /** A path follows a separator, or an option such as {@code -I} that does. */
+  /** A path follows a separator, an option such as {@code -I} that does, or a color code. */
   private static boolean beginsPath(String text, int index) {
+    if (COLOR_CODES.stream().anyMatch(code -> text.startsWith(code, index - code.length()))) {
+      return true;
+    }
     int start = index;
     while (start > 0 && Character.isLetter(text.charAt(start - 1))) {
       start--;

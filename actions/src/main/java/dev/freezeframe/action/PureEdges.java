@@ -34,7 +34,7 @@ public final class PureEdges {
     }
   }
 
-  private static boolean isTool(List<String> words) {
+  static boolean isTool(List<String> words) {
     return PurePrograms.isCompilerOrLinker(words.getFirst())
         || PurePrograms.isArchiver(words.getFirst());
   }

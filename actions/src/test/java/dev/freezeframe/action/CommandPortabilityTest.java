@@ -34,6 +34,12 @@ class CommandPortabilityTest {
           cc -ffile-prefix-map=/home=. -c ../a.c -o a.o                | BOUND
           cc -Wa,--debug-prefix-map,/home=. -c ../a.c -o a.o           | BOUND
           cc -ffile-prefix-map=/home/a=/home/a/x -c /home/a/a.c -o a.o | BOUND
+          cc -fsanitize=undefined,hwaddress -c /home/a/a.c -o a.o      | BOUND
+          cc -fsanitize-undefined-strip-path-components=2 -c /home/a/a.c -o a.o | BOUND
+          cc -g -gz -c ../a.c -o a.o && ar rcD a.a a.o && rm a.o       | BOUND
+          cc -isystem ../include -c ../a.c -o a.o                      | NEEDS_PROBE
+          cc -DX=a,-ffile-prefix-map=/home/a=. -c /home/a/a.c -o a.o   | NEEDS_PROBE
+          gfortran -ffile-prefix-map=/home/a=. -c /home/a/a.F -o a.o   | NEEDS_PROBE
           cc -frandom-seed=/home/a/a.c -c ../a.c -o a.o                | BOUND
           """)
   void classifiesCommand(String command, CommandPortability expected) {
@@ -51,6 +57,12 @@ class CommandPortabilityTest {
                 "#"))
         .isEqualTo(
             "# -I#/x -DX=\\\"#\\\" x:#/y /home/ab /home/a-1 x/home/a ../home/a /x/home/a x-y/home/a");
+  }
+
+  @Test
+  void replacesPathsInColoredDiagnostics() {
+    assertThat(PROJECT.replacePath("\033[01m\033[K/home/a/x.c:1 \033[1m/home/a/x.c:1", "/b"))
+        .isEqualTo("\033[01m\033[K/b/x.c:1 \033[1m/b/x.c:1");
   }
 
   @Test

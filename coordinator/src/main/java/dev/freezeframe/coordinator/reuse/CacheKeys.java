@@ -102,6 +102,7 @@ final class CacheKeys {
                 maskPath.apply(buildDirectory),
                 scope,
                 maskPath.apply(edge.getDepfile()),
+                Boolean.toString(edge.getDiscardsDepfile()),
                 edge.getResponseFile(),
                 maskPath.apply(edge.getResponseFileContent()),
                 Boolean.toString(edge.getObservesTimestamps())));

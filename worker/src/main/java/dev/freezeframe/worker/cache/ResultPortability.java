@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.action.ProjectDirectory;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.EdgePlan;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Observation;
@@ -37,20 +38,23 @@ public final class ResultPortability {
   private static final int MAX_REMEMBERED_FILE_COUNT = 50_000;
 
   /** A content, by its SHA-256, that is portable for {@code project}. */
-  private record SearchedFile(ProjectDirectory project, ByteString sha256, boolean isExecuted) {}
+  private record SearchedFile(ProjectDirectory project, ByteString sha256, boolean isUploaded, boolean isExecuted) {}
 
   /** The compiles of a build read the same headers. */
   private static final Set<SearchedFile> SEARCHED_FILES = ConcurrentHashMap.newKeySet();
 
   private final ProjectDirectory project;
   private final OverlaySpecification overlay;
+  private final boolean hasPrefixMap;
   private final BlobStore store;
   private final TextSearch search;
 
   private ResultPortability(
-      ProjectDirectory project, OverlaySpecification overlay, BlobStore store) {
+      ProjectDirectory project, AttemptSpecification specification, BlobStore store) {
     this.project = project;
-    this.overlay = overlay;
+    this.overlay = specification.getOverlay();
+    this.hasPrefixMap =
+        (specification.getCommand() + overlay.getEdge().getResponseFileContent()).contains("-prefix-map");
     this.store = store;
     this.search = new TextSearch(project.path());
   }
@@ -58,17 +62,17 @@ public final class ResultPortability {
   /** Sets {@code Purity.portable_directory} of the pure {@code result} if that holds. */
   public static AttemptResult addPortability(
       AttemptResult result,
-      OverlaySpecification overlay,
+      AttemptSpecification specification,
       List<Observation> observations,
       AccessRecorder recorder,
       LayerView inputs,
       BlobStore store) {
-    Optional<ProjectDirectory> project = ProjectDirectory.findDirectory(overlay.getWorkspace());
+    Optional<ProjectDirectory> project = ProjectDirectory.findDirectory(specification.getOverlay().getWorkspace());
     try {
       if (project.isEmpty() || recorder.hasCrossedDirectory(project.get().path())) {
         return result;
       }
-      var portability = new ResultPortability(project.get(), overlay, store);
+      var portability = new ResultPortability(project.get(), specification, store);
       List<FileEntry> outputs = result.getSaved().getBundle().getEntriesList();
       if (!portability.areOutputsPortable(outputs)
           || !portability.areReadsPortable(observations, outputs, recorder, inputs)) {
@@ -128,10 +132,10 @@ public final class ResultPortability {
     }
   }
 
-  private static boolean mayEncodeText(ByteBuffer content) {
+  private boolean mayEncodeText(ByteBuffer content) {
     String magic = ISO_8859_1.decode(content.slice(0, Math.min(8, content.limit()))).toString();
     return magic.startsWith(ELF_MAGIC)
-        ? ElfSections.hasEncodedSection(content)
+        ? ElfSections.hasEncodedSection(content, hasPrefixMap)
         : !magic.equals("!<arch>\n") && !magic.equals("!<thin>\n");
   }
 
@@ -178,7 +182,7 @@ public final class ResultPortability {
   private boolean isFilePortable(Observation read, boolean isExecuted, LayerView inputs)
       throws IOException {
     boolean isUploaded = inputs.covers(read.getPath());
-    SearchedFile searched = new SearchedFile(project, read.getDetail(), isExecuted);
+    SearchedFile searched = new SearchedFile(project, read.getDetail(), isUploaded, isExecuted);
     if (isExecuted && isUploaded) {
       return false;
     }

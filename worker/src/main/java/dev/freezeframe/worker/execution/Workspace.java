@@ -272,7 +272,7 @@ final class Workspace {
         ? result
         : ResultPortability.addPortability(
             result,
-            specification.getOverlay(),
+            specification,
             observations,
             recorder.orElseThrow(),
             roots.get().createView(),
