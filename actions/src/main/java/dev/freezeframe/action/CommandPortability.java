@@ -79,7 +79,8 @@ public enum CommandPortability {
 
   /**
    * GCC names a system header by its real path if that is shorter than the relative one. The result
-   * of such a {@code task} is shared only among projects whose paths have the same length, after a probe.
+   * of such a {@code task} is shared only among projects whose paths have the same length, after a
+   * probe.
    */
   public static boolean dependsOnPathLength(TaskPlan task) {
     return RELATIVE_SYSTEM_DIRECTORY.matcher(task.getCommand()).find()
@@ -103,8 +104,9 @@ public enum CommandPortability {
       List<String> words, TaskPlan task, ProjectDirectory project) {
     boolean mapsFileNames = false;
     boolean namesFiles =
-        dependsOnPathLength(task) || task.getEnvironmentMap().values().stream()
-            .anyMatch(value -> value.contains(project.path()));
+        dependsOnPathLength(task)
+            || task.getEnvironmentMap().values().stream()
+                .anyMatch(value -> value.contains(project.path()));
     boolean definesMacro = false;
     for (int index = 0; index < words.size(); index++) {
       String word = words.get(index);
@@ -117,7 +119,8 @@ public enum CommandPortability {
         }
         // GNU Fortran does not apply a map to __FILE__.
         mapsFileNames |=
-            !words.getFirst().matches(".*(gfortran|f95)[^/]*") && !map.group("kind").equals("debug")
+            !words.getFirst().matches(".*(gfortran|f95)[^/]*")
+                && !map.group("kind").equals("debug")
                 && List.of(project.path(), project.path() + "/").contains(map.group("old"));
       } else if (word.contains(project.path()) && !project.isRepeatedIn(word)) {
         if (word.startsWith("-D") || (index > 0 && words.get(index - 1).equals("-D"))) {
@@ -129,8 +132,7 @@ public enum CommandPortability {
         }
       }
     }
-    return (definesMacro || (namesFiles && !mapsFileNames))
-            && hasSourceArgument(words)
+    return (definesMacro || (namesFiles && !mapsFileNames)) && hasSourceArgument(words)
         ? NEEDS_PROBE
         : PORTABLE;
   }

@@ -172,6 +172,32 @@ class SharedCacheIT {
   }
 
   @Test
+  void differencesOfTheSecondCheckoutPreventHits() throws IOException {
+    String edges =
+        """
+        build shadowed.o: compile ../shadowed.c
+          flags = -I$root/first -I$root
+        build overridden.o: compile ../main.c
+        build depfile.o: compile ../depfile.c
+          flags = -I$root
+        """;
+    for (NinjaProject project : List.of(alice, bob)) {
+      // Only the second checkout keeps the last depfile.
+      writeProject(project, edges + (project == bob ? "  deps =\n" : ""));
+      project.writeFile("first/other.h", "");
+      project.writeFile("shadowed.c", "#include <value.h>\nint value = VALUE;\n");
+      project.writeFile("depfile.c", "#include <value.h>\n");
+    }
+    bob.writeFile("first/value.h", "#define VALUE 2\n");
+    TestRun run = alice.submitPaused();
+    run.runJson(
+        "restart", "overridden.o", "--command", "cc -c ../macro.c -DDIRECTORY=1 -o overridden.o");
+    alice.resumeAndAttach(run);
+
+    assertThat(buildAndCompare(bob)).isEmpty();
+  }
+
+  @Test
   void fixedPathSharesDebugBuildsThatCallCcache() throws IOException {
     String edges =
         """

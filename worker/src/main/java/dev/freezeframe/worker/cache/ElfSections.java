@@ -28,7 +28,8 @@ final class ElfSections {
 
   /**
    * Returns whether a section of the ELF file {@code content} is compressed, holds a compiler's
-   * intermediate code or is identified by a hash. With {@code hasPrefixMap}, the code of a compiler that applies the map incompletely counts too. A malformed file counts as having one.
+   * intermediate code or is identified by a hash. With {@code hasPrefixMap}, the code of a compiler
+   * that applies the map incompletely counts too. A malformed file counts as having one.
    */
   static boolean hasEncodedSection(ByteBuffer content, boolean hasPrefixMap) {
     try {

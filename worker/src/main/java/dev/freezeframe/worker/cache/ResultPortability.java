@@ -38,7 +38,8 @@ public final class ResultPortability {
   private static final int MAX_REMEMBERED_FILE_COUNT = 50_000;
 
   /** A content, by its SHA-256, that is portable for {@code project}. */
-  private record SearchedFile(ProjectDirectory project, ByteString sha256, boolean isUploaded, boolean isExecuted) {}
+  private record SearchedFile(
+      ProjectDirectory project, ByteString sha256, boolean isUploaded, boolean isExecuted) {}
 
   /** The compiles of a build read the same headers. */
   private static final Set<SearchedFile> SEARCHED_FILES = ConcurrentHashMap.newKeySet();
@@ -54,7 +55,8 @@ public final class ResultPortability {
     this.project = project;
     this.overlay = specification.getOverlay();
     this.hasPrefixMap =
-        (specification.getCommand() + overlay.getEdge().getResponseFileContent()).contains("-prefix-map");
+        (specification.getCommand() + overlay.getEdge().getResponseFileContent())
+            .contains("-prefix-map");
     this.store = store;
     this.search = new TextSearch(project.path());
   }
@@ -67,7 +69,8 @@ public final class ResultPortability {
       AccessRecorder recorder,
       LayerView inputs,
       BlobStore store) {
-    Optional<ProjectDirectory> project = ProjectDirectory.findDirectory(specification.getOverlay().getWorkspace());
+    Optional<ProjectDirectory> project =
+        ProjectDirectory.findDirectory(specification.getOverlay().getWorkspace());
     try {
       if (project.isEmpty() || recorder.hasCrossedDirectory(project.get().path())) {
         return result;

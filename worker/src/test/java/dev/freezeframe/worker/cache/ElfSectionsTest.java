@@ -22,8 +22,7 @@ class ElfSectionsTest {
   void prefixMapOfClangBefore17IsIncomplete(String compiler, boolean hasPrefixMap, boolean expected)
       throws IOException, InterruptedException {
     Files.writeString(directory.resolve("a.s"), ".ident \"" + compiler + "\"\n");
-    Process assembler =
-        new ProcessBuilder("cc", "-c", "a.s").directory(directory.toFile()).start();
+    Process assembler = new ProcessBuilder("cc", "-c", "a.s").directory(directory.toFile()).start();
     assertThat(assembler.waitFor()).isZero();
     ByteBuffer object = ByteBuffer.wrap(Files.readAllBytes(directory.resolve("a.o")));
 
