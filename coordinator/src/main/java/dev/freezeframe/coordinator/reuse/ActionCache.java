@@ -99,17 +99,28 @@ public final class ActionCache {
       return;
     }
     for (CacheIndex.Entry entry : index.listEntries(shared.get().key())) {
-      findSourceRun(entry, sourceRuns)
-          .filter(_ -> !ownEntries.contains(entry))
-          .filter(
-              source ->
-                  CacheKeys.computeSharedKey(source.graph(), entry.task())
-                      .filter(other -> other.key().equals(shared.get().key()))
-                      .isPresent())
-          .flatMap(source -> CacheIndexer.findResult(source, entry.task()))
+      Optional<RunView> source =
+          findSourceRun(entry, sourceRuns)
+              .filter(_ -> !ownEntries.contains(entry))
+              .filter(
+                  other ->
+                      CacheKeys.computeSharedKey(other.graph(), entry.task())
+                          .filter(otherKey -> otherKey.key().equals(shared.get().key()))
+                          .isPresent());
+      if (source.isPresent() && hasFailedProbe(source.get(), entry.task())) {
+        lookup.forbidProbe();
+      }
+      source
+          .flatMap(other -> CacheIndexer.findResult(other, entry.task()))
           .filter(result -> !result.getPurity().getPortableDirectory().isEmpty())
           .ifPresent(result -> lookup.addForeignCandidate(entry.run(), result, shared.get()));
     }
+  }
+
+  private static boolean hasFailedProbe(RunView run, int task) {
+    return run.tasks().get(task).getEarlierList().stream()
+        .map(attempt -> attempt.getResult().getTermination())
+        .anyMatch(termination -> termination.hasProbePassed() && !termination.getProbePassed());
   }
 
   private Optional<RunView> findSourceRun(

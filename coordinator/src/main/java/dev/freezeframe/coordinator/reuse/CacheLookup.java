@@ -21,6 +21,7 @@ final class CacheLookup {
   private final Verdict.Builder verdict;
   private final Queue<Candidate> candidates = new ArrayDeque<>(0);
   private boolean hasMissReason;
+  private boolean mayProbe = true;
 
   CacheLookup(RunView run, Verdict verdict) {
     this.run = run;
@@ -86,8 +87,17 @@ final class CacheLookup {
         isForeign && shared.needsProbe() && !relocated.getPurity().getIsProbed());
   }
 
+  /** A probe of the same source has failed in another run, so this one would too. */
+  void forbidProbe() {
+    mayProbe = false;
+  }
+
   /** Has the task probed, unless a later candidate is a hit. */
   void recordProbe(String sourceRun) {
+    if (!mayProbe) {
+      recordMiss("the source may use the path of the project", "");
+      return;
+    }
     verdict.setDecided(
         Explanation.newBuilder()
             .setIsProbe(true)

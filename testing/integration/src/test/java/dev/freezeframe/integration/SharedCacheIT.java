@@ -97,7 +97,16 @@ class SharedCacheIT {
                 2));
     NinjaProject carol = new NinjaProject(cluster, cluster.createDirectory("c"));
     writeProject(carol, edges);
-    assertThat(buildAndCompare(carol)).containsEntry("absolute.o", 1).hasSameSizeAs(hits);
+    CommandResult third = carol.runNinja();
+    assertThat(compareWithNinja(carol, third)).containsEntry("absolute.o", 1).hasSameSizeAs(hits);
+    // The failure of the second checkout's probe spares it another one.
+    assertThat(
+            new TestRun(cluster, third.parseJson().path("run").asText())
+                .listTasks()
+                .get("length.o")
+                .path("attempt")
+                .asInt())
+        .isOne();
   }
 
   @Test
@@ -235,7 +244,11 @@ class SharedCacheIT {
 
   /** Returns the hits of a build, after it has compared the outputs with those of ninja. */
   private static Map<String, Integer> buildAndCompare(NinjaProject project) {
-    Map<String, Integer> hits = listHits(project.runNinja());
+    return compareWithNinja(project, project.runNinja());
+  }
+
+  private static Map<String, Integer> compareWithNinja(NinjaProject project, CommandResult build) {
+    Map<String, Integer> hits = listHits(build);
     String listDigests = "cd build && sha256sum $(ls | grep -v build.ninja)";
     String digests = project.runScript(listDigests);
     project.runScript("ninja -C build -t clean && ninja -C build -j 4");
