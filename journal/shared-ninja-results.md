@@ -23,16 +23,34 @@ Only the chosen option was built and measured.
 ## Wrong guesses
 
 - The search opened small outputs as blob files. They have none, so the store discarded them as corrupt.
-- Masking only whole paths gave zstd's CMake build 0 hits of 105. CMake names the object of an external source after its absolute path. The key now masks that too,
-  and the build has not been measured again.
+- Masking only whole paths gave zstd's CMake build 0 hits of 105. CMake names the object of an external source after its absolute path. The key now masks that too.
+
+## What a review found
+
+It compiled six sources with 28 sets of pure options, GCC 12, Clang 14 and 17, with and without a prefix map, at two paths. It then looked for objects that differ although neither contains its path.
+
+| Wrong hit | Found by | Change |
+| --- | --- | --- |
+| Clang's HWASan tags, and `-fsanitize-undefined-strip-path-components` | That comparison | Bound. |
+| A `constexpr` hash of `__PRETTY_FUNCTION__` for a lambda, in which Clang names the file | That comparison | The probe looks for the name. Clang 14 leaves it unmapped and 17 maps it, so with a map the objects of Clang before 17 are bound. |
+| `-isystem ../x`, which GCC may make absolute | Reading | It needs a probe as well as an equal length. |
+| A compressed object that the same command archives and deletes | Reading | A compile with a further tool is bound. |
+| A manifest that keeps the depfile got that of one which discards it | Reading | The key has that flag. |
+
+Two differences remain, and neither changes behavior. For an OpenMP `target` region Clang derives a symbol from the source's inode, as it does between two builds at one path. And a prefix map
+leaves a `#line` alone that names the *second* checkout, if the first has such a file.
+
+A failed probe was repeated by each further checkout: 160 of libgit2's 245 sources have `__FILE__` only in an unused inline function. A candidate whose task has had one now prevents it.
 
 ## Result
 
-One run each, on a machine with a load near 250, before the change for CMake's object names:
+Compiles that a second checkout takes from the cache, one run each, on eight shared cores with a load near 80. Without `--fixed-path`, every file equalled that of `ninja` at the same path.
 
-| Project | Second checkout |
-| --- | --- |
-| zstd 1.5.7, Meson with ccache | 53 of 53 compiles and links from the cache. The run took 2.8 s, and the first checkout's 25.1 s. |
-| 21 edges that use the path in different ways, three checkouts | Every output equals that of `ninja` at the same path. |
+| Project | Hits | ccache 4.7.5 |
+| --- | --- | --- |
+| zstd, Meson | 46 of 46 | Not measured |
+| zstd, CMake | 70 of 78 | Not measured |
+| libgit2, CMake | 34 of 245, since its allocator passes `__FILE__` | 0 |
+| libgit2 with `-g` and `--fixed-path` | 245 of 245, in 2.9 s against 10.2 s for the first | 245 in 0.4 s, with `base_dir` and without `-g` |
 
-The hits were not compared with those of ccache itself.
+ccache's `base_dir` also changes the objects, so it compares with `--fixed-path`.
