@@ -192,7 +192,7 @@ class SharedCacheIT {
         """;
     for (NinjaProject project : List.of(alice, bob)) {
       // Only the second checkout keeps the last depfile.
-      writeProject(project, edges + (project == bob ? "  deps =\n" : ""));
+      writeProject(project, edges + (project.equals(bob) ? "  deps =\n" : ""));
       project.writeFile("first/other.h", "");
       project.writeFile("shadowed.c", "#include <value.h>\nint value = VALUE;\n");
       project.writeFile("depfile.c", "#include <value.h>\n");
