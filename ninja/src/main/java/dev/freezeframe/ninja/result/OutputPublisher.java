@@ -25,6 +25,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -150,7 +151,15 @@ public final class OutputPublisher {
 
   private List<LocalChange> clampTimes(List<LocalChange> writes, long submissionTimeMs)
       throws IOException {
-    OutputTimes times = new OutputTimes(writes, findFirstEditTime(submissionTimeMs, _ -> true));
+    // An output is compared only with files that its task has looked at.
+    List<Integer> writers =
+        writes.stream()
+            .map(LocalChange::task)
+            .filter(resultsByTask::containsKey)
+            .distinct()
+            .toList();
+    OutputTimes times =
+        new OutputTimes(writes, findFirstEditTime(submissionTimeMs, selectReadPaths(writers)));
     List<LocalChange> clamped = new ArrayList<>();
     for (LocalChange write : writes) {
       LocalChange change = write;
@@ -158,7 +167,8 @@ public final class OutputPublisher {
       if (write.entry().hasFile()
           && write.getFile().endsWith(logFiles.getFirst().getFileName())
           && resultsByTask.containsKey(write.task())
-          && findFirstEditTime(submissionTimeMs, selectReadPaths(write.task())).isPresent()) {
+          && findFirstEditTime(submissionTimeMs, selectReadPaths(List.of(write.task())))
+              .isPresent()) {
         change = times.clampLoggedTimes(write);
         acceptedChanges.addChange(change);
       }
@@ -167,12 +177,16 @@ public final class OutputPublisher {
     return clamped;
   }
 
-  private Predicate<String> selectReadPaths(int task) {
-    Optional<Set<String>> readPaths =
-        requireNonNull(resultsByTask.get(task))
-            .observations()
-            .map(reads -> reads.stream().map(Observation::getPath).collect(Collectors.toSet()));
-    return path -> readPaths.isEmpty() || readPaths.get().contains(path);
+  private Predicate<String> selectReadPaths(List<Integer> tasks) {
+    Set<String> paths = new HashSet<>();
+    for (int task : tasks) {
+      Optional<List<Observation>> reads = requireNonNull(resultsByTask.get(task)).observations();
+      if (reads.isEmpty()) {
+        return _ -> true;
+      }
+      reads.get().forEach(read -> paths.add(read.getPath()));
+    }
+    return paths::contains;
   }
 
   private OptionalLong findFirstEditTime(long submissionTimeMs, Predicate<String> isSelected) {

@@ -6,6 +6,7 @@ import dev.freezeframe.action.LocalTools;
 import dev.freezeframe.action.Observations;
 import dev.freezeframe.client.ClientException;
 import dev.freezeframe.client.toolchain.ToolchainClient;
+import dev.freezeframe.ninja.result.RunBaseline;
 import dev.freezeframe.ninja.result.StagedResult;
 import dev.freezeframe.ninja.state.BuildHistory;
 import dev.freezeframe.protocol.EdgeRecord;
@@ -55,14 +56,14 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
    */
   static MixedVersions findMixedVersions(
       List<StagedResult> results,
-      List<String> omittedEdges,
+      RunBaseline baseline,
       BuildHistory history,
       FileView roots,
       FileView localFiles,
       Set<String> pinnedNames,
       ToolchainClient client)
       throws IOException {
-    List<Observation> observations = listHostEntries(results, omittedEdges, history, roots);
+    List<Observation> observations = listHostEntries(results, baseline, history, roots);
     Map<String, List<Observation>> byPath = groupObservations(observations, Observation::getPath);
     byPath.values().removeIf(answers -> !hasSeveralVersions(answers));
     Map<String, List<Observation>> byProgram =
@@ -116,7 +117,7 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
       }
     }
     return new MixedVersions(
-        names, explainReaders(results, omittedEdges, history, namesByRejected));
+        names, explainReaders(results, baseline.listOmittedNames(), history, namesByRejected));
   }
 
   /**
@@ -142,15 +143,17 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
 
   /** Returns the distinct known answers about host paths other than directories. */
   private static List<Observation> listHostEntries(
-      List<StagedResult> results, List<String> omittedEdges, BuildHistory history, FileView roots) {
+      List<StagedResult> results, RunBaseline baseline, BuildHistory history, FileView roots) {
     Set<Observation> observations = new HashSet<>();
-    List<String> skippedEdges = new ArrayList<>(omittedEdges);
+    List<String> skippedEdges = new ArrayList<>();
     for (StagedResult staged : results) {
       observations.addAll(staged.knownReads());
       findSkippedRecord(staged, history)
           .ifPresent(_ -> skippedEdges.add(staged.result().getTaskName()));
     }
-    for (ObservationSubset subset : history.collectSubsets(skippedEdges)) {
+    List<ObservationSubset> subsets = new ArrayList<>(baseline.omittedObservations());
+    subsets.addAll(history.collectSubsets(skippedEdges));
+    for (ObservationSubset subset : subsets) {
       observations.addAll(
           history.listObservations(subset).parallelStream()
               .filter(observation -> isHostEntry(observation, roots))

@@ -349,7 +349,7 @@ final class RunCollector {
     Optional<BuildOptions> options = planner.map(RunPlanner::getOptions);
     return MixedVersions.findMixedVersions(
         results,
-        baseline.listOmittedNames(),
+        baseline,
         history,
         submittedFiles,
         new LocalFileView(digests::getCurrentDigest),

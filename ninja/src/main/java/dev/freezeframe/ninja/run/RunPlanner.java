@@ -198,7 +198,11 @@ final class RunPlanner {
     scan.filter().describeOmissions().forEach(printLine);
     outdatedEdges.forEach(edge -> checkOutputInsideRoots(edge, view));
     List<BuildEdge> omittedEdges = OmittedEdges.selectEdges(edges, options);
-    baseline = new RunBaseline(omittedEdges, Optional.of(check));
+    baseline =
+        new RunBaseline(
+            omittedEdges,
+            history.collectSubsets(omittedEdges.stream().map(BuildEdge::getName).toList()),
+            Optional.of(check));
     if (!omittedEdges.isEmpty() && !options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
       printLine.accept(
           "Omitting %d edges that are up to date, which a restart can reach only with --all-edges"
@@ -337,7 +341,7 @@ final class RunPlanner {
           plan.getSettingsBuilder()
               .setName(workspace.getBuildDirectory())
               .setWorkspace(workspace)
-              .addAllOmittedObservations(history.collectSubsets(baseline.listOmittedNames()))
+              .addAllOmittedObservations(baseline.omittedObservations())
               .setOrdersUnobservedReads(true)
               .setMergesDyndepDependencies(true)
               .setOrdersDirectoryWrites(true)

@@ -118,7 +118,7 @@ final class SummaryBuilder {
 
   /** Takes the parts that have not changed from {@code earlier}. */
   BuildSummary buildSummary(String commandKey, BuildSummary earlier) {
-    return new SummaryWriter(history, digests, earlier)
+    return new SummaryWriter(history, digests, graph.getBuildDirectory(), earlier)
         .createSummary(commandKey, observations, subsets);
   }
 

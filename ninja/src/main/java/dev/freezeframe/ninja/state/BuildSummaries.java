@@ -15,7 +15,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
  * Checks the summary of the last build. It treats the whole build as one action, so that finding
@@ -63,8 +65,11 @@ public final class BuildSummaries {
           return FileDigests.hashFile(file);
         };
     FileView view = ChangedView.hidePaths(new LocalFileView(digests), excludedPaths);
-    if (summary.getPartsList().parallelStream()
-        .allMatch(part -> isValid(part, view, hashedFiles))) {
+    // All threads start with the first parts, which are the most likely to differ.
+    AtomicInteger nextIndex = new AtomicInteger();
+    if (IntStream.range(0, summary.getPartsCount())
+        .parallel()
+        .allMatch(_ -> isValid(summary.getParts(nextIndex.getAndIncrement()), view, hashedFiles))) {
       return Verdict.UP_TO_DATE;
     }
     return hashedBytes.get() > MAX_HASHED_BYTES ? Verdict.UNKNOWN : Verdict.CHANGED;

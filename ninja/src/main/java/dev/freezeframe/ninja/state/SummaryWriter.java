@@ -9,8 +9,10 @@ import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSubset;
 import dev.freezeframe.protocol.SummaryPart;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +26,20 @@ public final class SummaryWriter {
   /** Some observations of one range of a table. */
   private record TableRange(Digest table, int start, BitSet offsets) {}
 
-  /** An empty {@code key} matches no later part. */
-  private record Part(ByteString key, ByteString content) {}
+  /**
+   * @param key is empty if it matches no later part
+   * @param editTimeNanos the latest change of one of its files outside the build directory
+   */
+  private record Part(ByteString key, ByteString content, long editTimeNanos) {}
 
   private final BuildHistory history;
   private final FileDigests digests;
+  private final String outputPrefix;
   private final Map<ByteString, ByteString> earlierPartsByKey = new HashMap<>();
 
-  public SummaryWriter(BuildHistory history, FileDigests digests, BuildSummary earlier) {
+  public SummaryWriter(
+      BuildHistory history, FileDigests digests, Path buildDirectory, BuildSummary earlier) {
+    this.outputPrefix = buildDirectory + "/";
     this.history = history;
     this.digests = digests;
     if (earlier.getFormatVersion() == BuildSummaries.FORMAT_VERSION
@@ -61,9 +69,11 @@ public final class SummaryWriter {
                 .gather(Gatherers.windowFixed(BuildSummaries.OBSERVATIONS_PER_PART))
                 .toList()
                 .parallelStream()
-                .map(part -> new Part(ByteString.EMPTY, serializePart(part)))
+                .map(part -> new Part(ByteString.EMPTY, serializePart(part), Long.MAX_VALUE))
                 .toList());
     parts.addAll(ranges.parallelStream().map(this::createPart).toList());
+    // The next edit is probably near the last one, and the check ends at the first difference.
+    parts.sort(Comparator.comparingLong(Part::editTimeNanos).reversed());
     BuildSummary.Builder summary =
         BuildSummary.newBuilder()
             .setCommandKey(commandKey)
@@ -76,9 +86,13 @@ public final class SummaryWriter {
     StoredTable table = history.getTable(range.table());
     List<Observation> observations = new ArrayList<>();
     ByteBuffer identity = ByteBuffer.allocate(range.offsets().cardinality() * 4 * Long.BYTES);
+    long editTimeNanos = 0;
     for (int offset : range.offsets().stream().toArray()) {
       observations.add(table.getObservation(range.start() + offset));
       HashedFile file = digests.getHashedFile(observations.getLast().getPath());
+      if (!observations.getLast().getPath().startsWith(outputPrefix)) {
+        editTimeNanos = Math.max(editTimeNanos, file.getModifiedTimeNs());
+      }
       identity.putLong(range.start() + offset).putLong(file.getChangeTimeNs());
       identity.putLong(file.getInode()).putLong(file.getBootHash());
     }
@@ -87,7 +101,7 @@ public final class SummaryWriter {
                 range.table().getSha256().concat(ByteString.copyFrom(identity.array())))
             .getSha256();
     ByteString earlier = earlierPartsByKey.get(key);
-    return new Part(key, earlier != null ? earlier : serializePart(observations));
+    return new Part(key, earlier != null ? earlier : serializePart(observations), editTimeNanos);
   }
 
   private ByteString serializePart(List<Observation> observations) {
