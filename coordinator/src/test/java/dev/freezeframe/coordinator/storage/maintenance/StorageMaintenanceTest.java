@@ -264,6 +264,7 @@ class StorageMaintenanceTest {
                     new RefusalException(RefusalException.Code.CONFLICT, "nothing is applied"));
               }
               case "restrictSubmissions" -> completedFuture(arguments[0]);
+              case "getUsers" -> Map.of();
               case "confirmLeadership" -> CompletableFuture.allOf();
               default -> throw new UnsupportedOperationException(method.getName());
             };
