@@ -31,7 +31,7 @@ final class DebuggerHandover {
   private final FallbackStop fallback;
   private final Debuggers debuggers;
   private final Listener handoverListener;
-  private final ReleasedThreads releasedThreads = new ReleasedThreads();
+  private final ReleasedThreads releasedThreads;
 
   /** The access that is in effect for each process that has been handed over. */
   private final Map<Integer, Access> accessByPid = new HashMap<>();
@@ -49,6 +49,7 @@ final class DebuggerHandover {
     this.table = table;
     this.fallback = fallback;
     this.debuggers = debuggers;
+    releasedThreads = new ReleasedThreads(table);
   }
 
   boolean isLeftToDebugger(TrackedProcess process) {

@@ -12,9 +12,13 @@ import java.util.Map;
  * stopped again looks unchanged, except for its count of context switches.
  */
 final class ReleasedThreads {
-  private final ProcessTable table = new ProcessTable();
+  private final ProcessTable table;
   private final Map<TaskThread, List<String>> schedulerStates = new HashMap<>();
   private boolean threadScheduled;
+
+  ReleasedThreads(ProcessTable table) {
+    this.table = table;
+  }
 
   /** {@code thread} must be stopped. One that has been added keeps its earlier state. */
   void addThread(TaskThread thread) {

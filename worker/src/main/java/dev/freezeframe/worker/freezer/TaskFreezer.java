@@ -68,6 +68,9 @@ public final class TaskFreezer implements Closeable {
   private final TraceeSet tracees;
   private volatile Optional<Stop> currentStop = Optional.empty();
 
+  private volatile CompletableFuture<Boolean> lastStopRequest =
+      CompletableFuture.completedFuture(true);
+
   /** Only the tracer thread uses these. */
   private final ProcessTable table = new ProcessTable();
 
@@ -106,19 +109,27 @@ public final class TaskFreezer implements Closeable {
    * one. The result fails if the tracer thread cannot be started.
    */
   public CompletableFuture<Boolean> requestStop(Listener newListener) {
-    return submitStep(
-        false,
-        () -> {
-          listener = Optional.of(newListener);
-          reportedCalls = Optional.empty();
-          continuedWhileRead = false;
-          pollDelayNanos = 0;
-          if (currentStop.isEmpty()) {
-            currentStop = Optional.of(createStop());
-            hooks.beforeStop();
-          }
-          return true;
-        });
+    CompletableFuture<Boolean> result =
+        submitStep(
+            false,
+            () -> {
+              listener = Optional.of(newListener);
+              reportedCalls = Optional.empty();
+              continuedWhileRead = false;
+              pollDelayNanos = 0;
+              if (currentStop.isEmpty()) {
+                currentStop = Optional.of(createStop());
+                hooks.beforeStop();
+              }
+              return true;
+            });
+    lastStopRequest = result;
+    return result;
+  }
+
+  /** A stop request that waits for the tracer thread cancels the steps of a thaw before it. */
+  private boolean isThawCancelled() {
+    return !lastStopRequest.isDone();
   }
 
   private void notifyClose() {
@@ -176,7 +187,7 @@ public final class TaskFreezer implements Closeable {
    * is false if the tracer thread is blocked, so that only a kill can end the stop.
    */
   public CompletableFuture<Boolean> prepareThaw() {
-    return submitStep(true, () -> currentStop.isEmpty() || examineCalls())
+    return submitStep(true, () -> currentStop.isEmpty() || isThawCancelled() || examineCalls())
         .orTimeout(EXAMINATION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .exceptionally(
             failure -> {
@@ -195,11 +206,17 @@ public final class TaskFreezer implements Closeable {
     return true;
   }
 
-  /** Lets the threads continue. The result completes once the held ones have been released. */
+  /**
+   * Lets the threads continue. The result completes once the held ones have been released, or a
+   * later {@link #requestStop} has kept them stopped.
+   */
   public CompletableFuture<Boolean> thaw() {
     return submitStep(
         false,
         () -> {
+          if (isThawCancelled()) {
+            return true;
+          }
           Optional<Stop> endedStop = currentStop;
           boolean confirmed = reportedCalls.isPresent();
           currentStop = Optional.empty();
@@ -338,6 +355,10 @@ public final class TaskFreezer implements Closeable {
     try {
       if (currentStop.isEmpty()) {
         return advanceRunningTask();
+      }
+      if (isThawCancelled()) {
+        // The queued request continues the stop.
+        return VERIFICATION_INTERVAL.toNanos();
       }
       if (listener.isPresent()) {
         return advanceStop(currentStop.get(), listener.get());

@@ -11,7 +11,10 @@ public enum ThreadPriority {
   STOPPING(-18),
 
   /** The worker's threads through which every freeze passes, and those that they wait for. */
-  FREEZE_PATH(-15),
+  FREEZE_PATH(-18),
+
+  /** Their work grows with the number of tasks, and a pause has to overtake that of a thaw. */
+  TASK_PATH(-15),
 
   /** The inspection that precedes a thaw. */
   THAW_PATH(-5);

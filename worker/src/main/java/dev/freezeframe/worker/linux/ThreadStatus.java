@@ -31,7 +31,12 @@ public record ThreadStatus(String text) {
 
   /** Returns the field {@code name}, or an empty string. */
   public String getField(String name) {
-    int start = ("\n" + text).indexOf("\n" + name + ":\t");
+    int start = text.indexOf(name);
+    while (start >= 0
+        && !((start == 0 || text.charAt(start - 1) == '\n')
+            && text.startsWith(":\t", start + name.length()))) {
+      start = text.indexOf(name, start + 1);
+    }
     return start < 0 ? "" : text.substring(start + name.length() + 2, text.indexOf('\n', start));
   }
 }

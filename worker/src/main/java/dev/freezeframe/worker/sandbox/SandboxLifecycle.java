@@ -28,6 +28,8 @@ final class SandboxLifecycle {
   /** How long an attached command waits for the end of a sandbox that is exiting. */
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final ThreadLocal<ReadBuffer> BUFFER = ThreadLocal.withInitial(ReadBuffer::new);
+
   /** Phases follow each other in this order, and {@code STARTED} can be skipped. */
   enum Phase {
     /** The processes are being started. */
@@ -159,7 +161,7 @@ final class SandboxLifecycle {
   /** Lists the processes whose parent is not part of the task. Thread-safe. */
   List<Integer> listRootPids() {
     try {
-      return listRootPids(new ReadBuffer());
+      return listRootPids(BUFFER.get());
     } catch (IOException e) {
       if (processes.isEmpty()) {
         return List.of();

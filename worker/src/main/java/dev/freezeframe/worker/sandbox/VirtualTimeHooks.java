@@ -21,12 +21,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Drives a sandbox's {@link VirtualTime} from its stops. Runs on the tracer thread. */
 final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   private static final Duration TRAP_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration INTERRUPT_WAIT = Duration.ofMillis(2);
   private static final Duration MIN_POSTPONEMENT = Duration.ofMillis(50);
 
   private final VirtualTime time;
@@ -35,7 +37,7 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   private final Consumer<Disturbance> leakListener;
 
   /** Present from the confirmation of a stop until its thaw. */
-  private Optional<StoppedTask> stoppedTask = Optional.empty();
+  private volatile Optional<StoppedTask> stoppedTask = Optional.empty();
 
   private Optional<TraceeSet> tracees = Optional.empty();
 
@@ -62,7 +64,10 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
                 return true;
               }
               // Any other wait than the expected one has only just begun, and needs no sample.
-              return runningTracees.seizeThread(new TaskThread(pid, threadId)).isPresent();
+              Optional<Tracee> tracee = runningTracees.seizeThread(new TaskThread(pid, threadId));
+              // This costs one wake-up, and the polls that would follow several.
+              runningTracees.awaitEvents(tracee.stream().toList(), INTERRUPT_WAIT);
+              return tracee.isPresent();
             });
   }
 
@@ -140,34 +145,38 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
     stoppedTask = Optional.of(task);
     tracees = Optional.of(task.tracees());
     time.confirmStop();
-    scheduleSuspension(task, time.getSuspensionDelayNanos());
+    LongSupplier delay = time.createSuspensionDelay();
+    loop.submitAction(
+        () -> loop.scheduleAction(delay.getAsLong(), () -> suspendIfDue(task, delay)));
   }
 
-  private void scheduleSuspension(StoppedTask task, long delayNanos) {
-    loop.submitAction(() -> loop.scheduleAction(delayNanos, () -> suspendLater(task)));
-  }
-
-  private void suspendLater(StoppedTask task) {
+  /** Runs on the event loop, so that a postponement wakes no tracer thread. */
+  private void suspendIfDue(StoppedTask task, LongSupplier delay) {
+    if (!isCurrent(task)) {
+      return;
+    }
+    long delayNanos = delay.getAsLong();
+    if (delayNanos > 0) {
+      loop.scheduleAction(
+          Math.max(delayNanos, MIN_POSTPONEMENT.toNanos()), () -> suspendIfDue(task, delay));
+      return;
+    }
     var _ =
         freezer
             .get()
             .submitAction(
                 false,
                 _ -> {
-                  boolean isCurrent = stoppedTask.filter(found -> isSame(found, task)).isPresent();
-                  long delayNanos = isCurrent ? time.getSuspensionDelayNanos() : 0;
-                  if (delayNanos > 0) {
-                    scheduleSuspension(task, Math.max(delayNanos, MIN_POSTPONEMENT.toNanos()));
-                  } else if (isCurrent) {
+                  if (isCurrent(task)) {
                     suspendTimers(task);
                   }
-                  return isCurrent;
+                  return true;
                 });
   }
 
   @SuppressWarnings("ReferenceEquality") // Successive stops can be equal.
-  private static boolean isSame(StoppedTask first, StoppedTask second) {
-    return first == second;
+  private boolean isCurrent(StoppedTask task) {
+    return stoppedTask.orElse(null) == task;
   }
 
   @Override

@@ -40,7 +40,9 @@ final class InspectionCache {
         return Optional.empty();
       }
       SeizedThread thread = SeizedThread.borrowThread(process.heldThreadIds().getFirst(), true);
-      targets.add(new TaskProcesses.Target(process, thread, vdso, /* needsFilter= */ false));
+      targets.add(
+          new TaskProcesses.Target(
+              process, thread, vdso, /* needsFilter= */ false, /* areAllThreadsHeld= */ true));
     }
     return Optional.of(targets);
   }

@@ -50,16 +50,19 @@ record SleepSample(
     }
     String statistics = TaskAccess.readText(threadId, "sched");
     String status = TaskAccess.readText(threadId, "task/" + threadId + "/stat");
-    String[] fields = status.substring(status.lastIndexOf(')') + 1).strip().split(" ", -1);
-    if (call.isEmpty() || !fields[0].equals("S")) {
+    int fieldStart = status.lastIndexOf(')') + 2;
+    if (call.isEmpty() || !status.startsWith("S ", fieldStart)) {
       return Optional.empty();
+    }
+    for (int index = 0; index < CPU_FIELD_INDEX; index++) {
+      fieldStart = status.indexOf(' ', fieldStart) + 1;
     }
     return Optional.of(
         new SleepSample(
             call.get(),
             line.get(),
             System.nanoTime(),
-            Integer.parseInt(fields[CPU_FIELD_INDEX]),
+            Integer.parseInt(status, fieldStart, status.indexOf(' ', fieldStart), 10),
             parseLastRunNanos(statistics),
             parseSwitchCount(statistics)));
   }

@@ -83,9 +83,8 @@ final class Suspension implements AutoCloseable {
       if (processes.suspendProcess(target, offsetNanos)) {
         clock.stop();
       }
-      hasFinding |=
-          processes.hasAnyTimer(target.process().pid())
-              || !TaskProcesses.areAllThreadsHeld(target.process());
+      // The call of a thread that is not held can create a timer after the filter has counted it.
+      hasFinding |= processes.hasAnyTimer(target.process().pid()) || !target.areAllThreadsHeld();
     } catch (IOException e) {
       hasFinding = true;
       leaks.reportFailure(target.thread().getThreadId(), e);

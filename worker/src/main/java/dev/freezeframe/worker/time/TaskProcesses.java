@@ -19,7 +19,12 @@ final class TaskProcesses {
   private static final int MAX_STEP_COUNT = 20_000;
 
   /** A process in which calls can be injected through {@code thread}. */
-  record Target(StoppedProcess process, SeizedThread thread, Vdso vdso, boolean needsFilter) {}
+  record Target(
+      StoppedProcess process,
+      SeizedThread thread,
+      Vdso vdso,
+      boolean needsFilter,
+      boolean areAllThreadsHeld) {}
 
   private final VirtualTimeService.Support support;
   private final TaskFilter filter;
@@ -57,7 +62,8 @@ final class TaskProcesses {
         SeizedThread.borrowThread(
             threadId, threadId == process.pid() && status.getNumber("Threads") > 1),
         Vdso.locateVdso(support.image(), threadId),
-        filterCount == 0);
+        filterCount == 0,
+        status.getNumber("Threads") == process.heldThreadIds().size());
   }
 
   /**
@@ -95,12 +101,6 @@ final class TaskProcesses {
         timers.resumeTimers(injector, clock.getOffsetNanos());
       }
     }
-  }
-
-  /** The call of a thread that is not held can create a timer after the filter has counted it. */
-  static boolean areAllThreadsHeld(StoppedProcess process) throws IOException {
-    return TaskAccess.readStatus(selectThreadId(process)).getNumber("Threads")
-        == process.heldThreadIds().size();
   }
 
   boolean hasAnyTimer(int pid) {

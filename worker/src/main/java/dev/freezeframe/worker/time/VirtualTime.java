@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Hides the stops of one task from it. Unless stated otherwise, the methods must be called on the
@@ -178,17 +179,19 @@ public final class VirtualTime {
   }
 
   /**
-   * Returns how much longer {@link #suspendTimers} can wait, so that it slows no other task's stop.
-   * Only a timer that expires in the meantime makes that time visible.
+   * The result says for how many more nanoseconds {@link #suspendTimers} can wait, so that it slows
+   * no other task's stop, and is thread-safe. Only a timer that expires in the meantime makes that
+   * time visible.
    */
-  public long getSuspensionDelayNanos() {
+  public LongSupplier createSuspensionDelay() {
     if (parts.filter(found -> found.processes().hasTimers()).isPresent()) {
-      return 0;
+      return () -> 0;
     }
-    long lengthNanos = currentStop.orElseThrow().getLengthNanos();
-    long quietDelayNanos =
-        service.getLastConfirmationNanos() + ACTIVATION_THRESHOLD.toNanos() - System.nanoTime();
-    return Math.max(Math.min(quietDelayNanos, MAX_SUSPENSION_DELAY.toNanos() - lengthNanos), 0);
+    long latestNanos = currentStop.orElseThrow().startNanos + MAX_SUSPENSION_DELAY.toNanos();
+    return () -> {
+      long quietNanos = service.getLastConfirmationNanos() + ACTIVATION_THRESHOLD.toNanos();
+      return Math.max(Math.min(quietNanos, latestNanos) - System.nanoTime(), 0);
+    };
   }
 
   /** Returns whether the current stop may not end without {@link #suspendTimers}. */

@@ -66,7 +66,9 @@ public final class TraceeSet {
   }
 
   public List<Tracee> listTracees() {
-    return tracees.values().stream().filter(tracee -> !tracee.isReleased()).toList();
+    List<Tracee> result = new ArrayList<>(tracees.values());
+    result.removeIf(Tracee::isReleased);
+    return result;
   }
 
   public Optional<Tracee> findTracee(int threadId) {

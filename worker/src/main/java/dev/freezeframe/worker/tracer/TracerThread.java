@@ -41,7 +41,7 @@ public final class TracerThread implements AutoCloseable {
     }
     if (!started) {
       try {
-        ThreadPriority.FREEZE_PATH
+        ThreadPriority.TASK_PATH
             .createThreadFactory("sandbox-tracer")
             .newThread(this::runRequests)
             .start();

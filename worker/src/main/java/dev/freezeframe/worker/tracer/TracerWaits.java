@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class TracerWaits {
   private static final Duration MONITOR_INTERVAL = Duration.ofMillis(1);
 
+  /** About the CPU time of one stop, which a thread at idle priority has to wait for. */
+  private static final Duration EXTENSION_PER_TRACER = Duration.ofNanos(400_000);
+
+  private static final Duration MAX_EXTENSION = Duration.ofMillis(40);
+
   /** A seize that takes this long is waiting for an exec. */
   private static final Duration EXEC_ASSISTANCE_INTERVAL = Duration.ofMillis(20);
 
@@ -138,11 +143,15 @@ final class TracerWaits {
       }
       MONITOR_IDLE.set(false);
       LockSupport.parkNanos(MONITOR_INTERVAL.toNanos());
-      MONITORED.forEach(TracerWaits::checkCall);
+      // In a freeze of many tasks, a timeout would only add rounds to those that compete for a CPU.
+      long extensionNanos =
+          Math.min(
+              (MONITORED.size() - 1) * EXTENSION_PER_TRACER.toNanos(), MAX_EXTENSION.toNanos());
+      MONITORED.forEach(waits -> waits.checkCall(extensionNanos));
     }
   }
 
-  private void checkCall() {
+  private void checkCall(long extensionNanos) {
     long nowNanos = System.nanoTime();
     switch (currentCall) {
       case null -> {
@@ -154,13 +163,13 @@ final class TracerWaits {
         }
       }
       case Wait wait -> {
-        if (nowNanos - wait.deadlineNanos() >= 0 || hasRequest.getAsBoolean()) {
+        if (nowNanos - wait.deadlineNanos() >= extensionNanos || hasRequest.getAsBoolean()) {
           wait.interrupter().interruptWait();
         }
       }
       case Seize seize -> {
         long ageNanos = nowNanos - seize.startNanos();
-        if (ageNanos >= MONITOR_INTERVAL.toNanos()) {
+        if (ageNanos >= MONITOR_INTERVAL.toNanos() + extensionNanos) {
           raisePriorityDuring(seize, seize.thread().threadId());
         }
         if (Math.min(ageNanos, nowNanos - assistanceNanos) >= EXEC_ASSISTANCE_INTERVAL.toNanos()) {

@@ -54,7 +54,7 @@ public final class SocketLoop implements ControlThread, AutoCloseable {
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
   private final ByteBuffer transferBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private final Thread thread =
-      ThreadPriority.FREEZE_PATH.createThreadFactory("task-io").newThread(this::runLoop);
+      ThreadPriority.TASK_PATH.createThreadFactory("task-io").newThread(this::runLoop);
   private volatile boolean closed;
   private long lastReadyNanos;
   private long burstLength;
