@@ -229,6 +229,9 @@ final class Stop {
         return false;
       }
       if (!fallback.hasAffected(process) && isRefusalTransient(thread)) {
+        if (isInTranslatedCall(thread)) {
+          tracees.raisePriority(thread.id);
+        }
         needsPolling = true;
         return false;
       }
@@ -272,6 +275,11 @@ final class Stop {
     boolean mayEndSoon =
         thread.inExec ? !isBlockedCallDue() : ++thread.refusalCount <= MAX_REFUSAL_COUNT;
     return mayEndSoon && kernelWaits.mayTrace(thread.id);
+  }
+
+  /** Returns whether another thread of the worker traced {@code thread} in the last round. */
+  private static boolean isInTranslatedCall(TrackedThread thread) {
+    return thread.isUntraced() && thread.tracerId != 0 && isWorkerThread(thread.tracerId);
   }
 
   private static boolean isWorkerThread(int threadId) {
@@ -329,6 +337,12 @@ final class Stop {
     if (foreignTracerFound) {
       return false;
     }
+    if (tree.getProcesses().stream()
+        .flatMap(process -> process.getThreads().stream())
+        .anyMatch(Stop::isInTranslatedCall)) {
+      // In a frozen cgroup that call would never end, and the thread could not be seized.
+      fallback.abandonCgroup();
+    }
     Set<Integer> groupIds = new HashSet<>();
     for (TrackedProcess process : tree.getProcesses()) {
       for (TrackedThread thread : process.getThreads()) {
@@ -353,7 +367,10 @@ final class Stop {
       return true;
     }
     groupIds.add(ProcessTable.readGroupId(process.pid));
-    return thread.isTraced() || process.signaled;
+    return thread.isTraced()
+        || process.signaled
+        // A translated call ends with a detachment, after which the signal takes effect.
+        || (isInTranslatedCall(thread) && fallback.trySendEarlyStop(process, thread));
   }
 
   /**

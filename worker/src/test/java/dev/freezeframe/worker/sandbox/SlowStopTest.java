@@ -103,6 +103,10 @@ class SlowStopTest {
     waitForWriters(task);
     startBurners(cpu);
 
+    assertStarvedTaskIsSpared(task);
+  }
+
+  private void assertStarvedTaskIsSpared(TestTask task) throws Exception {
     RecordingListener listener = stopWithoutLease(task);
     Thread.sleep(WATCHDOG_GRACE);
     long heartbeatCount = task.getHeartbeatCount();
@@ -122,8 +126,35 @@ class SlowStopTest {
             task.sandbox().listProcesses().stream()
                 .allMatch(process -> process.state() != 'T' && process.state() != 't'));
 
+    assertThat(task.sandbox().findDisturbance()).isEmpty();
+
     fixture.feedWatchdog(Duration.ZERO);
     assertThat(task.waitForExit()).isEqualTo(new SandboxExit.KilledByWatchdog());
+  }
+
+  @Test
+  @EnabledOnOs(architectures = "amd64")
+  void sparesProcessesThatAreStarvedInTranslatedCalls() throws Exception {
+    fixture.policy = SchedulingPolicy.BATCH;
+    String cpu = findAllowedCpu();
+    // Virtual time translates each utime.
+    String writers =
+        """
+        python3 -c 'import os
+        descriptor = os.open("heartbeat", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        os.fork(); os.fork()
+        open(f"ready-{os.getpid()}", "w")
+        while True: os.utime(descriptor, (1, 1)); os.write(descriptor, b".")'; true
+        """;
+    TestTask task = fixture.launchTask("taskset -c " + cpu + " nice -n 19 " + writers);
+    waitForWriters(task);
+    task.stopSandbox();
+    Thread.sleep(VirtualTime.ACTIVATION_THRESHOLD.multipliedBy(2));
+    task.thawSandbox();
+    task.waitForHeartbeat();
+    startBurners(cpu);
+
+    assertStarvedTaskIsSpared(task);
   }
 
   @Test

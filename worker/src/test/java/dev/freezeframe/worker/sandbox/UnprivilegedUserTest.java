@@ -36,13 +36,18 @@ class UnprivilegedUserTest {
 
   private Optional<Path> cgroup = Optional.empty();
 
-  /** Runs the test classes that its argument names, separated by commas. */
+  /** Runs the test classes or methods that its argument names, separated by commas. */
   static final class TestRunnerMain {
     public static void main(String[] arguments) {
       var listener = new SummaryGeneratingListener();
       var selectors =
           Stream.of(arguments[0].split(",", -1))
-              .map(name -> DiscoverySelectors.selectClass("dev.freezeframe.worker." + name))
+              .map(name -> "dev.freezeframe.worker." + name)
+              .map(
+                  name ->
+                      name.contains("#")
+                          ? DiscoverySelectors.selectMethod(name)
+                          : DiscoverySelectors.selectClass(name))
               .toList();
       LauncherFactory.create()
           .execute(
@@ -68,6 +73,8 @@ class UnprivilegedUserTest {
         "sandbox.BackgroundProcessTest",
         // Some test must pass, and without namespaces all of SystemCallHandlerTest is skipped.
         "sandbox.SystemCallHandlerTest,sandbox.OrphanedGroupTest",
+        "sandbox.SlowStopTest#sparesProcessesThatAreStarvedInTranslatedCalls,"
+            + "sandbox.SlowStopTest#sparesStarvedProcessesWhichThenExecuteNothingUntilTheThaw",
         "debug.DebugTest"
       })
   @Execution(ExecutionMode.CONCURRENT)
