@@ -428,6 +428,8 @@ final class LinuxSandbox implements Sandbox {
     if (isExecuting()) {
       stalls.recordStall(length);
       discards.discardIfDue();
+    } else {
+      stalls.recordStallInStop();
     }
   }
 

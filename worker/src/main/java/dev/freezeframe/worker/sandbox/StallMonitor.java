@@ -28,6 +28,10 @@ final class StallMonitor {
     recordBlockages();
   }
 
+  void recordStallInStop() {
+    time.recordStallInStop();
+  }
+
   void recordAbandonedCall() {
     abandonedCallNanos = OptionalLong.of(System.nanoTime());
     recordBlockages();

@@ -24,6 +24,10 @@ final class Suspension implements AutoCloseable {
   private final TaskProcesses processes;
   private final Leaks leaks;
   private long firstStopNanos;
+
+  /** The time spent in injected calls and single steps, each of which needs a CPU for the task. */
+  private long injectionNanos;
+
   private final TimerFiles timerFiles = new TimerFiles();
   private final Map<Integer, TaskProcesses.Target> targetsByPid = new LinkedHashMap<>();
   private final Set<Integer> threadIds = new HashSet<>();
@@ -44,6 +48,11 @@ final class Suspension implements AutoCloseable {
   /** Returns by how much the clock's stop has been postponed. */
   long getVisibleNanos() {
     return clock.readNanos() - firstStopNanos;
+  }
+
+  /** Returns the part of {@link #getVisibleNanos} that a slow machine does not explain. */
+  long getIdleVisibleNanos() {
+    return getVisibleNanos() - injectionNanos;
   }
 
   void resetVisibleTime() {
@@ -80,7 +89,10 @@ final class Suspension implements AutoCloseable {
   void suspendProcess(TaskProcesses.Target target, long offsetNanos) {
     addProcess(target);
     try {
-      if (processes.suspendProcess(target, offsetNanos)) {
+      long startNanos = System.nanoTime();
+      boolean hasSeenTime = processes.suspendProcess(target, offsetNanos);
+      injectionNanos += System.nanoTime() - startNanos;
+      if (hasSeenTime) {
         clock.stop();
       }
       // The call of a thread that is not held can create a timer after the filter has counted it.

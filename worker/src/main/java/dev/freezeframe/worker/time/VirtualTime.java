@@ -80,6 +80,7 @@ public final class VirtualTime {
   /** Whether every process has a filter with the rules of virtual time, or inherits one. */
   private volatile boolean hasFilter;
 
+  private volatile OptionalLong lastStallEndNanos = OptionalLong.empty();
   private boolean active;
 
   VirtualTime(VirtualTimeService service, AttachmentCounter attachments) {
@@ -130,6 +131,11 @@ public final class VirtualTime {
   /** Records that the worker has not run for {@code length}, until now. Thread-safe. */
   public void recordStall(Duration length) {
     parts.ifPresent(found -> found.filter().recordStall(length));
+  }
+
+  /** Like {@link #recordStall}, for a task that is stopped. Thread-safe. */
+  public void recordStallInStop() {
+    lastStallEndNanos = OptionalLong.of(System.nanoTime());
   }
 
   /** Returns when a call was last found that may have waited through a stall. Thread-safe. */
@@ -297,18 +303,37 @@ public final class VirtualTime {
         .ifPresent(threadId -> leaks.reportLeak(threadId, "has run on under a debugger"));
     long totalNanos = exposedNanos + stop.getLengthNanos();
     if (stop.findExposure().isEmpty()) {
-      if ((stop.confirmed || !stop.starved)
-          && stop.suspension.map(Suspension::getVisibleNanos).orElseGet(stop::getLengthNanos)
-              > TOLERANCE.toNanos()) {
-        leaks.reportVisibleStop(
-            stop.confirmed
-                ? "a timer expired before the worker could disarm it"
-                : "its clocks ran on, because one of its threads did not stop");
-      }
+      reportVisibleTime(stop);
     } else if (totalNanos > TOLERANCE.toNanos() && stop.suspension.isEmpty()) {
       leaks.reportVisibleStop(stop.findExposure().orElseThrow());
     } else if (totalNanos > ACTIVATION_THRESHOLD.toNanos()) {
       leaks.report(stop.findExposure().orElseThrow(), totalNanos > TOLERANCE.toNanos());
+    }
+  }
+
+  /** A thread that lacks a CPU is late without a stop too, so that is no reason for a discard. */
+  private void reportVisibleTime(ClockStop stop) {
+    long visibleNanos =
+        stop.suspension.map(Suspension::getVisibleNanos).orElseGet(stop::getLengthNanos);
+    if (visibleNanos <= TOLERANCE.toNanos()) {
+      return;
+    }
+    if (!stop.confirmed) {
+      if (!stop.starved) {
+        leaks.reportVisibleStop("its clocks ran on, because one of its threads did not stop");
+      }
+      return;
+    }
+    boolean isStarved =
+        lastStallEndNanos.stream().noneMatch(nanos -> nanos - stop.startNanos > 0)
+            && stop.suspension
+                .filter(found -> found.getIdleVisibleNanos() <= TOLERANCE.toNanos())
+                .isPresent();
+    String cause = "a timer expired or a clock was read before the worker could stop them";
+    if (isStarved) {
+      leaks.report(cause, /* affectsSuccess= */ false);
+    } else {
+      leaks.reportVisibleStop(cause);
     }
   }
 

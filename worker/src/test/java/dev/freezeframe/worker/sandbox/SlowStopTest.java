@@ -5,6 +5,8 @@ import static dev.freezeframe.worker.sandbox.LauncherFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.freezeframe.worker.disturbance.DelayRecord;
+import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.time.VirtualTime;
@@ -155,6 +157,39 @@ class SlowStopTest {
     startBurners(cpu);
 
     assertStarvedTaskIsSpared(task);
+  }
+
+  @Test
+  @EnabledOnOs(architectures = "amd64")
+  void timerThatExpiresWhileItsProcessLacksACpuDiscardsNothing() throws Exception {
+    assumeTrue(!kind.cgroup, "a process can be in only one cgroup");
+    TestTask task =
+        fixture.launchTask(
+            """
+            exec python3 -c 'import signal, time
+            signal.signal(signal.SIGALRM, lambda *_: open("heartbeat", "ab", 0).write(b"."))
+            signal.setitimer(signal.ITIMER_REAL, 0.01, 1)
+            time.sleep(600)'
+            """);
+    task.waitForHeartbeat();
+    int pid = task.listPids().getFirst();
+    Path cgroup = LauncherFixture.createCgroup();
+    Files.writeString(cgroup.resolve("cgroup.procs"), Integer.toString(pid));
+    try {
+      task.stopSandbox();
+
+      // The call that disarms the timer is injected 100 ms later, and waits for the cgroup.
+      Files.writeString(cgroup.resolve("cgroup.freeze"), "1");
+      Thread.sleep(DelayRecord.TOLERANCE.plusMillis(500));
+      Files.writeString(cgroup.resolve("cgroup.freeze"), "0");
+      task.thawSandbox();
+
+      task.waitForHeartbeat();
+      assertThat(task.sandbox().findDisturbance().filter(Disturbance::affectsSuccess)).isEmpty();
+    } finally {
+      ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
+      waitUntil(cgroup.toFile()::delete);
+    }
   }
 
   @Test
