@@ -21,6 +21,17 @@ The figures are from clean builds (`-O0 -g`) on two workers and eight cores of a
 | A stub in the compiler that logs its lookups | Built and dropped, see below. |
 | eBPF | Not built. It needs privileges that the usual worker lacks, but is the only option left that avoids the round trips. |
 
+A later profile of a second build, with start-up caches at a load average of 140, shows that no item beside the round trips is large. The compilers took 87 CPU s under `ninja`.
+
+| CPU s | Total | Largest parts |
+| --- | --- | --- |
+| Compilers | 106 | |
+| Handlers | 41 | The two `ioctl` calls with their context switches 15, reading the path 11 |
+| The rest of the workers | 28 | Resolving observations 8, `LayerFingerprint` 3, encoding 2 |
+| Coordinators; client | 11; 9 | |
+
+Even with free handlers and compilers at their native speed, that is 1.55 times `ninja`.
+
 ## A stub that logs
 
 At the 24th `readlink` or `openat` from one site in the C library of `cc1`, the worker replaced the instruction before the call with a jump to 161 bytes of machine

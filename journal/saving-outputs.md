@@ -69,6 +69,16 @@ A profile of 5,000 trivial tasks had no item above a fifth of the workers' virtu
 launch 12%. On a loaded machine a hop in a chain took about 8 ms for two commits, 9 ms for its specification, input and sandbox, and 3 ms for the save.
 Nothing was changed. Halving it needs the specification inside the assignment, and a successor that is assigned in its producer's commit.
 
+## Fewer wake-ups of the receiver
+
+On a link that is slower than the CPU, the receiving thread wakes for each packet. `SO_RCVLOWAT`, set to the rest of the current frame, was built and **not kept**, since its gain is within the noise.
+Two workers saved 1 GB over loopback at 1.3 Gbit/s with an MTU of 60,000, beside idle-priority loops on their four cores, alternated:
+
+| | Workers' CPU s | Context switches, in thousands |
+| --- | --- | --- |
+| Without | 4.8, 4.7, 5.4 | 25, 14, 24 |
+| With | 4.9, 4.6, 4.6 | 15, 15, 5 |
+
 ## The page cache
 
 CPU seconds for 1 GiB on ext4 with large folios, from a C program on a loaded VM whose pages had been used before, two runs each:

@@ -78,6 +78,23 @@ A prototype collected the bundles of up to 64 KiB that no task depends on for 20
 A bare `sh` took about 1.8 ms. The prototype was dropped: a second way to save, and 20 ms of latency, bought at most a tenth and in one run nothing.
 Concurrent saves already share their fsyncs.
 
+## A hop in a chain
+
+A hop took two commits, one for the producer's success and one for the consumer's assignment, and the consumer then fetched its input on the next worker in rotation.
+If no task is ready, the scheduler now proposes both records together, with the producer's worker. The applier already refused an assignment whose dependency had not succeeded, so no format changes.
+
+Milliseconds per hop in a chain of 400 trivial tasks, after one of 700, on a default local cluster and four cores, without start-up caches, alternated:
+
+| | Hop | Queue | Specification, input and sandbox | Command | Save |
+| --- | --- | --- | --- | --- | --- |
+| Before | 35.8, 31.0 | 13.0, 11.6 | 12.7, 11.6 | 4.1, 3.2 | 6.0, 4.5 |
+| After | 30.4, 24.5 | 9.1, 7.6 | 11.9, 9.6 | 4.2, 3.2 | 5.2, 4.0 |
+
+The other cores had a load average of 80 to 190, which about doubles these times, and the third pair did not finish in time.
+
+An [early start](early-starts.md) for small outputs would also hide the save. It was rejected, because every task could then run on inputs that a crash takes back.
+Small outputs inside the result's record would need no save and no fetch, but a cluster with one coordinator would then keep them on one machine.
+
 ## What remains
 
 The workers' profile is flat. About a third is the sandbox, including a new parent thread for each task, and under a tenth each the control

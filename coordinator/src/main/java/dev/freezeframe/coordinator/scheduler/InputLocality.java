@@ -20,7 +20,7 @@ record InputLocality(MachineId machine, long localBytes) {
   private static final int MAX_EXAMINED_DEPENDENCIES = 32;
 
   /** Less than this is cheaper to fetch than an uneven load is to bear. */
-  private static final long MIN_LOCAL_BYTES = 1 << 20;
+  static final long MIN_LOCAL_BYTES = 1 << 20;
 
   /** Such outputs spread to every machine, and their first holders are busy serving them. */
   private static final int MIN_HOT_DEPENDENT_COUNT = 32;

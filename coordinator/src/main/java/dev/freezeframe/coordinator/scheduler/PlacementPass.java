@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * Offers the free slots to the runs in the order of {@link FairQueue}. {@link WorkerClaims} keeps
@@ -74,6 +76,22 @@ final class PlacementPass {
     this.claims = claims;
     this.lateAttempts = lateAttempts;
     this.loans = loans;
+  }
+
+  /** While a task of any running run is ready, the next pass decides who gets a slot. */
+  void placeSuccessor(RunSchedule schedule, int producer, WorkerId worker) {
+    if (schedule.isOutdated() || assignments.isThrottled()) {
+      return;
+    }
+    OptionalInt task =
+        Successors.findSuccessor(schedule.getRun(), producer, workers.getMachine(worker), workers);
+    if (task.isPresent() && schedules.stream().noneMatch(PlacementPass::competesForSlots)) {
+      placer.placeBeforeReady(schedule, task.getAsInt(), worker);
+    }
+  }
+
+  private static boolean competesForSlots(RunSchedule schedule) {
+    return RunStates.isRunning(schedule.getRun().getHeader()) && schedule.hasReadyTasks();
   }
 
   void placeReadyTasks() {

@@ -474,13 +474,14 @@ final class RunSchedule {
   }
 
   Optional<Integer> findEarlyConsumer(WorkerId worker) {
-    return earlyStarts.findConsumer(
-        worker,
-        task ->
-            !proposedTasks.get(task)
-                && !deferral.isDeferred(task)
-                && !RetryPlacement.isRetry(run.getTask(task))
-                && !isAtLimit(getRequirements(task)));
+    return earlyStarts.findConsumer(worker, this::mayPlaceBeforeReady);
+  }
+
+  boolean mayPlaceBeforeReady(int task) {
+    return !proposedTasks.get(task)
+        && !deferral.isDeferred(task)
+        && !RetryPlacement.isRetry(run.getTask(task))
+        && !isAtLimit(getRequirements(task));
   }
 
   boolean hasReadyTasks() {

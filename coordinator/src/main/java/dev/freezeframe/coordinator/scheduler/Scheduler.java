@@ -249,6 +249,10 @@ public final class Scheduler implements StateListener, SessionListener {
       proposals.deferRecord(record, () -> {});
     } else {
       proposals.propose(record);
+      RunSchedule schedule = schedules.get(run);
+      if (termination.getCause() == Termination.Cause.SUCCESS && schedule != null) {
+        placementPass.placeSuccessor(schedule, task, WorkerId.of(worker));
+      }
     }
   }
 

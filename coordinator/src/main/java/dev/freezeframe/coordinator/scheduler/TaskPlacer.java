@@ -49,6 +49,14 @@ final class TaskPlacer {
     }
   }
 
+  /** Assigns {@code task}, which a proposed record will make ready, if {@code worker} is free. */
+  void placeBeforeReady(RunSchedule schedule, int task, WorkerId worker) {
+    if (schedule.mayPlaceBeforeReady(task)
+        && workers.canTake(worker, schedule.getRequirements(task))) {
+      placeGroup(schedule, List.of(task), worker);
+    }
+  }
+
   void fillSlowWorkers(RunSchedule schedule) {
     if (RunStates.isRunning(schedule.getRun().getHeader())) {
       for (ReadyQueue queue : schedule.getQueues()) {
