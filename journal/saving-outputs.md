@@ -56,9 +56,7 @@ leaves out aligned blocks of zeros. A store still preallocates the whole size an
 | Before | 1.07, 1.07, 1.07, 1.07 | 3.19 | 1.70, 1.60 |
 | zstd at level 1 | 0.39, 0.35, 0.36, 0.35 | 3.19 | 1.83, 1.75 |
 
-**The second night gains nothing yet.** Its tasks and replicas mostly land on other workers than the first night's, and these files are
-below the 256 KiB from which a peer is asked. Choosing the peer by the content's digest would bring it to about 1, and only a producer that counts
-an existing copy instead of its own could go below that. Content-defined chunks were not tried, since they need the same placement.
+The second night gained nothing from it, and [needed another placement](second-night.md).
 
 Compressing a batch whenever the sender had just waited for the link was rejected by reasoning: on a fast link every uncompressed batch fills the
 queue, so half of them would be compressed. `CompressionPolicy` compares two measured rates instead. Its choices are tested with a simulated link only.

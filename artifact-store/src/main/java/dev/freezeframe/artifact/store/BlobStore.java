@@ -366,7 +366,7 @@ public final class BlobStore implements BlobSource {
   }
 
   /** Deletes the blob unless it is reserved or pinned. */
-  void evictBlob(Digest digest) throws IOException {
+  public void evictBlob(Digest digest) throws IOException {
     if (deleteBlobIf(digest, () -> index.isEvictable(digest))) {
       index.recordEviction(digest);
     }

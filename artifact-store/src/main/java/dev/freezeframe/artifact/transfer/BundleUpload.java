@@ -14,6 +14,7 @@ import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -36,24 +37,25 @@ public final class BundleUpload implements AutoCloseable {
     this.offerTemplate = offerTemplate;
   }
 
-  /** Sends those of {@code digests} that the worker lacks from {@code store}. */
   void sendBlobs(Collection<Digest> digests, BlobStore store) throws IOException {
     try {
-      boolean queries = FetchBatch.sumSizes(digests) >= MIN_QUERIED_BYTES;
-      for (List<Digest> batch :
-          digests.stream().gather(Gatherers.windowFixed(MAX_QUERIED_BLOB_COUNT)).toList()) {
-        for (Digest digest : queries ? findMissing(batch) : batch) {
-          sendBlob(digest, store);
-        }
+      for (Digest digest : digests) {
+        sendBlob(digest, store);
       }
     } catch (RpcException e) {
       throw stream.recordFailure(e);
     }
   }
 
-  private List<Digest> findMissing(List<Digest> digests) throws IOException {
-    sendFrame(PutFrame.newBuilder().setQuery(DigestList.newBuilder().addAllDigests(digests)));
-    return stream.readMessage(DigestList.parser()).getDigestsList();
+  /** Returns the blobs that the worker lacks. It keeps the others until the pin. */
+  List<Digest> findMissing(Collection<Digest> digests) throws IOException {
+    List<Digest> missing = new ArrayList<>();
+    for (List<Digest> batch :
+        digests.stream().gather(Gatherers.windowFixed(MAX_QUERIED_BLOB_COUNT)).toList()) {
+      sendFrame(PutFrame.newBuilder().setQuery(DigestList.newBuilder().addAllDigests(batch)));
+      missing.addAll(stream.readMessage(DigestList.parser()).getDigestsList());
+    }
+    return missing;
   }
 
   /** Only the worker verifies a large blob. It fetches a very large one on several routes. */

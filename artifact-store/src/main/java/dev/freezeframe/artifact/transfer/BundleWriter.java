@@ -18,6 +18,7 @@ import dev.freezeframe.files.Chunks;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.EarlierOutputs;
 import dev.freezeframe.protocol.SavedBundle;
 import java.io.IOException;
 import java.io.InputStream;
@@ -145,9 +146,26 @@ public final class BundleWriter implements BlobSink, AutoCloseable {
         throw new MissingBlobException(digest);
       }
     }
-    replica.sendBlobs(blobs, store);
+    replica.sendBlobs(
+        getTotalBytes() >= BundleUpload.MIN_QUERIED_BYTES ? replica.findMissing(blobs) : blobs,
+        store);
     replica.requestPin(bundle);
     return pinBundle(bundle).toBuilder().addHolders(replica.awaitReceipt()).build();
+  }
+
+  /** See {@link EarlierHolders#trySaveBundle}. This worker's copies remain as cache entries. */
+  public Optional<SavedBundle> tryPinOnEarlierHolders(
+      Bundle bundle, EarlierOutputs earlier, EarlierHolders.UploadFactory uploadFactory)
+      throws IOException, InterruptedException {
+    return EarlierHolders.trySaveBundle(bundle, blobs, store, earlier, uploadFactory);
+  }
+
+  /** Closes this writer, and deletes its blobs unless they are pinned or reserved. */
+  public void evictBlobs() throws IOException {
+    close();
+    for (Digest digest : blobs) {
+      store.evictBlob(digest);
+    }
   }
 
   /**

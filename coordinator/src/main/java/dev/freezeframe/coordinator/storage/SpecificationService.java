@@ -43,6 +43,7 @@ final class SpecificationService {
   private final RecentRunViews recentViews;
   private final InputPrefetcher prefetcher;
   private final LayerPrefetcher layerPrefetcher;
+  private final EarlierOutputFinder earlierOutputs;
   private final ConsumerTrees consumerTrees = new ConsumerTrees();
 
   SpecificationService(
@@ -52,6 +53,7 @@ final class SpecificationService {
       LayerPrefetcher layerPrefetcher) {
     this.coordinator = coordinator;
     this.recentViews = recentViews;
+    this.earlierOutputs = new EarlierOutputFinder(coordinator);
     this.prefetcher = prefetcher;
     this.layerPrefetcher = layerPrefetcher;
   }
@@ -106,8 +108,13 @@ final class SpecificationService {
     RunView run = views.run();
     prefetcher.watchRun(run);
     Map<WorkerId, WorkerState> workers = views.workers();
-    AttemptSpecification specification =
+    AttemptSpecification built =
         SpecificationBuilder.buildSpecification(run, attempt.getTask(), workers);
+    AttemptSpecification specification =
+        earlierOutputs
+            .findOutputs(run, attempt.getTask(), workers)
+            .map(outputs -> built.toBuilder().setEarlierOutputs(outputs).build())
+            .orElse(built);
     WorkerState consumer =
         workers.get(
             WorkerId.of(

@@ -378,6 +378,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
       if (launcher.getCapabilities().namespaces() && Terminations.isSuccess(termination)) {
         saver.linkOutputs(linkedOutputs);
       }
+      if (Terminations.isSuccess(termination)) {
+        saver.setEarlierOutputs(specification.getEarlierOutputs());
+        // If the leader refuses those holders, as it does drained ones, the next save uses others.
+        specification = specification.toBuilder().clearEarlierOutputs().build();
+      }
       AttemptResult result =
           saver
               .includePartialObservations(partialObservations)

@@ -8,6 +8,7 @@ import dev.freezeframe.artifact.transfer.ReplicaSelector;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
+import dev.freezeframe.protocol.EarlierOutputs;
 import dev.freezeframe.protocol.OutputUse;
 import dev.freezeframe.protocol.PutRequest;
 import dev.freezeframe.protocol.SavedBundle;
@@ -94,6 +95,38 @@ final class BundleSaver {
 
   BundleWriter createWriter() {
     return new BundleWriter(store, pins);
+  }
+
+  /**
+   * Saves the bundle on the holders of {@code earlier} if they answer and have most of it, and then
+   * closes {@code writer}.
+   */
+  Optional<SavedBundle> trySaveOnEarlierHolders(
+      BundleWriter writer, Bundle bundle, EarlierOutputs earlier, OutputUse outputUse)
+      throws IOException, InterruptedException {
+    if (earlier.getHoldersList().stream().anyMatch(client::isSuspect)) {
+      return Optional.empty();
+    }
+    long sizeBytes = writer.getTotalBytes();
+    PutRequest request =
+        PutRequest.newBuilder().setKeepsPages(outputUse != OutputUse.OUTPUT_USE_FINAL).build();
+    Duration timeout = StorageClient.computeStallTimeout(sizeBytes, 0);
+    Optional<SavedBundle> saved;
+    try {
+      saved =
+          writer.tryPinOnEarlierHolders(
+              bundle, earlier, holder -> client.startUpload(holder, self, peers, request, timeout));
+    } catch (RpcException e) {
+      LOGGER.atInfo().log("cannot save on the holders of an earlier run: {}", e.getMessage());
+      return Optional.empty();
+    }
+    // A consumer that has started early fetches from this worker.
+    if (saved.isPresent()
+        && (outputUse == OutputUse.OUTPUT_USE_FINAL
+            || sizeBytes < ReplicaSelector.MIN_LARGE_UPLOAD_BYTES)) {
+      writer.evictBlobs();
+    }
+    return saved;
   }
 
   /**

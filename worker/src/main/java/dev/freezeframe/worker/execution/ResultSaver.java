@@ -11,12 +11,14 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.EarlierOutputs;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.protocol.ObservationSet;
 import dev.freezeframe.protocol.OutboundState;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -43,6 +45,7 @@ final class ResultSaver {
   private final AttemptEndpoint.Sealed endpoint;
   private final Optional<OutputCollector> outputs;
   private Function<BundleWriter, BlobSink> outputSinkFactory = writer -> writer;
+  private EarlierOutputs earlierOutputs = EarlierOutputs.getDefaultInstance();
   private final Optional<ObservationSet> observations;
   private Optional<ObservationSet> partialObservations = Optional.empty();
 
@@ -108,6 +111,11 @@ final class ResultSaver {
     outputSinkFactory = links::createSink;
   }
 
+  /** Lets the holders of {@code earlier} store the result, if they have most of it. */
+  void setEarlierOutputs(EarlierOutputs earlier) {
+    earlierOutputs = earlier;
+  }
+
   /** Retries until a success is on two machines, or a failure on at least one. */
   AttemptResult saveResult(Termination termination, BundleSaver.ReplicaHints hints)
       throws IOException, InterruptedException {
@@ -149,6 +157,11 @@ final class ResultSaver {
     AttemptResult.Builder result = createResult(termination);
     try (BundleWriter writer = saver.createWriter()) {
       Bundle bundle = addBlobs(writer, result);
+      Optional<SavedBundle> shared =
+          saver.trySaveOnEarlierHolders(writer, bundle, earlierOutputs, hints.outputUse());
+      if (shared.isPresent()) {
+        return result.setSaved(shared.get()).build();
+      }
       int stallCount = 0;
       while (true) {
         try {

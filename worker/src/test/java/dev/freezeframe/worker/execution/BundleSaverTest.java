@@ -14,12 +14,15 @@ import dev.freezeframe.artifact.transfer.ReplicaSelector;
 import dev.freezeframe.artifact.transfer.StorageClient;
 import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.artifact.transfer.StorageServer;
+import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.EarlierOutputs;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.OutputUse;
+import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerAddressList;
 import dev.freezeframe.transport.NodeAddress;
@@ -33,18 +36,24 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BundleSaverTest {
+  private static final ByteString CONTENT = ByteString.copyFrom(new byte[100_000]);
+
   private final CertificateAuthority authority = CertificateAuthority.create("test");
   private final List<Closeable> resources = new ArrayList<>();
   private final List<Path> droppedFiles = new CopyOnWriteArrayList<>();
@@ -103,7 +112,7 @@ class BundleSaverTest {
             AttemptId.getDefaultInstance(), use, ReplicaSelector.MIN_LARGE_UPLOAD_BYTES);
 
     try (BundleWriter writer = saver.createWriter()) {
-      Digest digest = writer.addContent(ByteString.copyFrom(new byte[100_000]));
+      Digest digest = writer.addContent(CONTENT);
       saver.saveReplicated(
           writer, Bundle.newBuilder().setId("bundle").addBlobs(digest).build(), hints, 0);
 
@@ -112,6 +121,67 @@ class BundleSaverTest {
               use == OutputUse.OUTPUT_USE_JOINED
                   ? List.of(producer.store().getBlobFile(digest))
                   : List.of());
+    }
+  }
+
+  @Test
+  void earlierHoldersReplaceACorruptCopyAndTheProducerKeepsNothing() throws Exception {
+    Node producer = startWorker("producer");
+    List<Node> holders = List.of(startHolder("intact"), startHolder("corrupt"));
+    Digest digest = Digests.computeDigest(CONTENT);
+    Files.writeString(holders.getLast().store().getBlobFile(digest), "x", StandardOpenOption.WRITE);
+
+    Optional<SavedBundle> saved = saveOnEarlierHolders(producer, holders);
+
+    assertThat(saved.orElseThrow().getHoldersList())
+        .extracting(Incarnation::getWorker)
+        .containsExactly("intact", "corrupt");
+    for (Node holder : holders) {
+      assertThat(holder.pins().listBlobs("bundle")).containsExactly(digest);
+      assertThat(holder.store().verifyBlob(digest)).isTrue();
+    }
+    assertThat(producer.store().containsBlob(digest)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theProducerKeepsItsCopyIfTheEarlierHoldersAreEmptyOrOneIsDown(boolean isDown)
+      throws Exception {
+    Node producer = startWorker("producer");
+    List<Node> holders =
+        isDown
+            ? List.of(startHolder("first"), startHolder("second"))
+            : List.of(startWorker("first"), startWorker("second"));
+    if (isDown) {
+      holders.getLast().transport().close();
+    }
+
+    assertThat(saveOnEarlierHolders(producer, holders)).isEmpty();
+
+    assertThat(holders.getFirst().pins().listBlobs("bundle")).isEmpty();
+    assertThat(producer.store().containsBlob(Digests.computeDigest(CONTENT))).isTrue();
+  }
+
+  private Node startHolder(String id) throws IOException {
+    Node holder = startWorker(id);
+    try (var writer = new BundleWriter(holder.store(), holder.pins())) {
+      writer.pinBundle(
+          Bundle.newBuilder().setId("earlier").addBlobs(writer.addContent(CONTENT)).build());
+    }
+    return holder;
+  }
+
+  private Optional<SavedBundle> saveOnEarlierHolders(Node producer, List<Node> holders)
+      throws IOException, InterruptedException {
+    BundleSaver saver = createSaver(producer, StorageMethods.SAMPLE_PEERS, producer);
+    try (BundleWriter writer = saver.createWriter()) {
+      return saver.trySaveOnEarlierHolders(
+          writer,
+          Bundle.newBuilder().setId("bundle").addBlobs(writer.addContent(CONTENT)).build(),
+          EarlierOutputs.newBuilder()
+              .addAllHolders(holders.stream().map(Node::address).toList())
+              .build(),
+          OutputUse.OUTPUT_USE_FINAL);
     }
   }
 
