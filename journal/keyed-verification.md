@@ -49,3 +49,19 @@ a shared VM, over loopback, without start-up caches. The builds alternated.
 
 The other cores had a load average of 100 to 150. The totals vary with the cost of pages that the VM touches for the first time, so the gain is the 1.4 s in user space.
 These runs precede the three fixes, which concern the scrubber, queries and damage. None of those occurs in them.
+
+## What remains per GB of output
+
+From a `perf` profile of the same local load with the MAC, in which 1.35 GB crossed loopback per GB of output. The limit uses the rates of a quiet core and the fewest passes that the promises
+allow: one transfer, one replica and 1.3 copies of inputs.
+
+| CPU s per GB of output | Measured | Limit |
+| --- | --- | --- |
+| SHA-256 and the MAC | 0.9 | 0.9: one hash at 0.62, and 3.3 MACs |
+| Writing, writing back and deleting pages | 0.8 | 0.7: 2.3 files at 0.3 |
+| Reading pages | 0.3 | 0.2: 3.3 reads at 0.06 |
+| TLS and loopback TCP, both ends | 0.9 | 0.7: the same for one transfer |
+| Java code under C1, its copies, compilation and wake-ups | 2.4 | |
+| Total | 5.3 | 2.5 |
+
+Each of these workers saved only 0.4 GB, so the fifth row includes much warm-up. The network thread's Java code, mostly Netty's for each TLS record, is 0.6 of it.
