@@ -107,6 +107,9 @@ final class SpecificationBuilder {
           .setWorkspace(run.graph().getPlan().getSettings().getWorkspace())
           .setEdge(plan.getEdge())
           .addAllDeclaredInputs(listDeclaredInputs(plan))
+          .setNeedsAllFiles(
+              run.tasks().get(task).getEarlierList().stream()
+                  .anyMatch(earlier -> earlier.getResult().getTermination().getReadPlaceholder()))
           .setLimitsHardLinkCopies(
               run.tasks().get(task).getEarlierList().stream()
                   .noneMatch(

@@ -216,9 +216,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   /** Completes the logs once no process is left, and returns how the attempt has really ended. */
   Termination concludeAttempt(Termination reported) {
     if (specification.getIsProbe()) {
-      return Terminations.describeProbe(Terminations.isSuccess(reported));
+      return Terminations.describeProbe(
+          Terminations.isSuccess(workspace.checkPlaceholders(reported)));
     }
-    Termination termination = applyFullDisk(applyBrokenDisk(checkTermination(reported)));
+    Termination termination =
+        applyFullDisk(applyBrokenDisk(workspace.checkPlaceholders(checkTermination(reported))));
     return findRecorder()
         .map(recorder -> Terminations.applyInterference(termination, recorder))
         .orElse(termination);
@@ -308,6 +310,11 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         saveFiles(termination, CAUSES_WITH_OUTPUTS.contains(termination.getCause()));
     if (termination.getCause() != Termination.Cause.LOST) {
       result = result.toBuilder().setTermination(applyFullDisk(result.getTermination())).build();
+    }
+    // The worker reads some files of the layers to find the outputs.
+    Termination checked = workspace.checkPlaceholders(result.getTermination());
+    if (checked.getCause() != result.getTermination().getCause()) {
+      result = saveFiles(checked, /* withOutputs= */ false);
     }
     // Read after the save, because a task can react to SIGTERM sooner than the worker.
     if (isWorkerLeaving.getAsBoolean()) {

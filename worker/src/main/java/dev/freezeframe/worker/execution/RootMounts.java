@@ -1,9 +1,11 @@
 package dev.freezeframe.worker.execution;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.action.PathResolver;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.OverlaySpecification;
+import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.observation.AccessRecorder;
 import dev.freezeframe.worker.observation.BuildScopes;
 import dev.freezeframe.worker.observation.ObservationScope;
@@ -11,6 +13,7 @@ import dev.freezeframe.worker.observation.RootPaths;
 import dev.freezeframe.worker.overlay.BuildOverlay;
 import dev.freezeframe.worker.overlay.DyndepOutputs;
 import dev.freezeframe.worker.overlay.Layer;
+import dev.freezeframe.worker.overlay.LayerCache;
 import dev.freezeframe.worker.overlay.LayerLayout;
 import dev.freezeframe.worker.overlay.LayerView;
 import dev.freezeframe.worker.overlay.UpperLayer;
@@ -38,10 +41,12 @@ final class RootMounts {
   private final List<String> outputs;
   private final WorkerStorage storage;
   private final LayerLayout layout;
+  private final boolean needsAllFiles;
 
   /** The layers that have been acquired, in the order of their keys. */
   private final List<Layer> layers = new ArrayList<>();
 
+  private volatile Optional<LayerFiller> filler = Optional.empty();
   private Optional<BuildOverlay> files = Optional.empty();
   private Set<Path> outputDirectories = Set.of();
 
@@ -53,18 +58,25 @@ final class RootMounts {
     this.overlay = specification.getOverlay();
     this.outputs = specification.getOutputsList();
     this.storage = storage;
+    this.needsAllFiles = overlay.getNeedsAllFiles() || specification.getUnobserved();
     this.layout = new LayerLayout(overlay.getWorkspace());
   }
 
   /** Creates the missing layers, and returns the scratch directories that the mounts need. */
   Set<Path> acquireLayers() throws IOException, InterruptedException {
+    List<LayerFiller.Part> parts = new ArrayList<>();
     for (ByteString key : overlay.getLayerKeysList()) {
-      layers.add(
-          storage
-              .getLayers()
-              .acquireLayer(
-                  attempt.getRun(), key, layout, () -> storage.getLeader().getLayer(attempt, key)));
+      LayerCache.ContentSource source = () -> storage.getLeader().getLayer(attempt, key);
+      layers.add(storage.getLayers().acquireLayer(attempt.getRun(), key, layout, source));
+      layers
+          .getLast()
+          .placeholders()
+          .forEach(files -> parts.add(new LayerFiller.Part(files, source)));
     }
+    filler = Optional.of(new LayerFiller(attempt, layout, layers, parts));
+    filler
+        .orElseThrow()
+        .beginAttempt(needsAllFiles ? Optional.empty() : Optional.of(listKnownReads()));
     if (overlay.getEdge().hasDyndep()) {
       implicitOutputs = DyndepOutputs.listImplicitOutputs(overlay, outputs, layers, createView());
     }
@@ -76,6 +88,30 @@ final class RootMounts {
     return directories;
   }
 
+  /** The worker itself reads the dyndep file. */
+  private List<String> listKnownReads() throws IOException {
+    List<String> paths = new ArrayList<>(overlay.getDeclaredInputsList());
+    if (overlay.getEdge().hasDyndep()) {
+      paths.add(
+          PathResolver.tracePath(
+                  createView(), layout.getBuildDirectory().resolve(overlay.getEdge().getDyndep()))
+              .getLast());
+    }
+    return paths;
+  }
+
+  /** Discards the result of a command that has lacked the content of a placeholder. */
+  Termination checkPlaceholders(Termination termination) {
+    return filler.map(present -> present.checkTermination(termination)).orElse(termination);
+  }
+
+  /** Must precede any process in the sandbox whose calls are not observed. Thread-safe. */
+  void fillAllFiles() throws IOException, InterruptedException {
+    if (filler.isPresent()) {
+      filler.get().prefillFiles(Optional.empty());
+    }
+  }
+
   void prepareUpperLayer(Path scratchDirectory) throws IOException {
     files =
         Optional.of(new BuildOverlay(overlay, layers, scratchDirectory.resolve(UPPER_DIRECTORY)));
@@ -83,10 +119,13 @@ final class RootMounts {
   }
 
   AccessRecorder createRecorder() {
-    return new AccessRecorder(
-        new RootPaths(
-            layout.getRoots().stream().map(Path::toString).toList(),
-            layers.stream().map(Layer::linkNames).toList()));
+    var recorder =
+        new AccessRecorder(
+            new RootPaths(
+                layout.getRoots().stream().map(Path::toString).toList(),
+                layers.stream().map(Layer::linkNames).toList()));
+    filler.filter(LayerFiller::hasMissingFiles).ifPresent(recorder::setMissingFiles);
+    return recorder;
   }
 
   List<OverlayMount> listMounts(Path scratchDirectory) {

@@ -198,6 +198,7 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     scrubber.close();
     diskMonitor.close();
     inputPool.close();
+    layers.close();
     leader.close();
     pins.close();
   }

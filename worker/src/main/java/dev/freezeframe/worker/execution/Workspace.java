@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
 import dev.freezeframe.protocol.Observation;
+import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.cache.ResultPortability;
 import dev.freezeframe.worker.linux.SchedulingPolicy;
 import dev.freezeframe.worker.observation.AccessRecorder;
@@ -47,7 +48,7 @@ final class Workspace {
   private final SandboxCapabilities capabilities;
   private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
   private volatile Optional<PrivateDirectory> privateDirectory = Optional.empty();
-  private Optional<RootMounts> roots = Optional.empty();
+  private volatile Optional<RootMounts> roots = Optional.empty();
   private Optional<AccessRecorder> recorder = Optional.empty();
   private TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
 
@@ -300,6 +301,14 @@ final class Workspace {
     if (privateDirectory.isPresent()) {
       privateDirectory.get().restoreInputs();
     }
+    if (roots.isPresent()) {
+      roots.get().fillAllFiles();
+    }
+  }
+
+  /** See {@link LayerFiller#checkTermination}. */
+  Termination checkPlaceholders(Termination termination) {
+    return roots.map(present -> present.checkPlaceholders(termination)).orElse(termination);
   }
 
   /** Returns the root of the borrowed tree. Thread-safe. */

@@ -28,6 +28,9 @@ public final class InodeEvents implements AutoCloseable {
   /** {@code FAN_OPEN}. */
   public static final int OPENED = 0x20;
 
+  /** {@code FAN_ACCESS}. */
+  public static final int READ = 0x1;
+
   /**
    * {@code FAN_MODIFY | FAN_ATTRIB | FAN_CLOSE_WRITE}. A new or deleted name changes the link
    * count, and the end of a writable mapping closes its file.
@@ -50,6 +53,7 @@ public final class InodeEvents implements AutoCloseable {
 
   private static final int FAN_UNLIMITED_QUEUE = 0x10;
   private static final int FAN_MARK_ADD = 1;
+  private static final int FAN_MARK_REMOVE = 2;
   private static final int FAN_MARK_DONT_FOLLOW = 4;
   private static final int FAN_Q_OVERFLOW = 0x4000;
   private static final int AT_HANDLE_FID = 0x200;
@@ -145,18 +149,29 @@ public final class InodeEvents implements AutoCloseable {
     }
     long inodeId = readInodeId(path);
     listenersByInodeId.put(inodeId, listener);
-    try (Arena arena = Arena.ofConfined()) {
-      SystemCall.FANOTIFY_MARK.invoke(
-          group.getNumber(),
-          FAN_MARK_ADD | FAN_MARK_DONT_FOLLOW,
-          mask,
-          Descriptor.AT_FDCWD,
-          arena.allocateFrom(path.toString(), UTF_8).address());
+    try {
+      changeMark(FAN_MARK_ADD, path, mask);
     } catch (ErrnoException e) {
       removeListener(inodeId);
       throw e;
     }
     return inodeId;
+  }
+
+  /** Ends the events in {@code mask}. Those that have been queued are still delivered. */
+  public void removeMark(Path path, int mask) throws ErrnoException {
+    changeMark(FAN_MARK_REMOVE, path, mask);
+  }
+
+  private void changeMark(int operation, Path path, int mask) throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      SystemCall.FANOTIFY_MARK.invoke(
+          group.getNumber(),
+          operation | FAN_MARK_DONT_FOLLOW,
+          mask,
+          Descriptor.AT_FDCWD,
+          arena.allocateFrom(path.toString(), UTF_8).address());
+    }
   }
 
   /** The mark stays until the inode is deleted. */

@@ -8,16 +8,26 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 
 /** Looks up absolute paths in the mount namespace of another process. Not thread-safe. */
 public final class RootDirectory implements AutoCloseable {
   private static final int O_NOCTTY = 0x100;
   private static final int O_NONBLOCK = 0x800;
+  private static final int O_NOFOLLOW = SeccompFilter.selectNumber(0x20000, 0x8000);
+  private static final int O_PATH = 0x200000;
+
+  /** ENOENT, EACCES, EXDEV (for a link of procfs to an open file), ENOTDIR and ELOOP. */
+  private static final Set<Long> LOOKUP_ERRORS = Set.of(2L, 13L, 18L, 20L, 40L);
+
   private static final int RESOLVE_IN_ROOT = 0x10;
   private static final int AT_SYMLINK_NOFOLLOW = 0x100;
   private static final int AT_NO_AUTOMOUNT = 0x800;
   private static final int S_IFMT = 0xF000;
   private static final int S_IFIFO = 0x1000;
+  private static final int S_IFDIR = 0x4000;
+  private static final int AT_EMPTY_PATH = 0x1000;
+  private static final int STATX_SIZE = 0x200;
   private static final int STATX_TYPE = 0x1;
   private static final int STATX_CTIME = 0x80;
   private static final int STATX_INO = 0x100;
@@ -26,10 +36,14 @@ public final class RootDirectory implements AutoCloseable {
   private static final long STATUS_BYTES = 256;
   private static final long MODE_OFFSET = 28;
   private static final long INODE_OFFSET = 32;
+  private static final long SIZE_OFFSET = 40;
   private static final long CHANGE_TIME_OFFSET = 96;
 
   /** Distinguishes the files that were at one path at different times, and their states. */
   public record FileVersion(long inode, long changeTimeNanos) {}
+
+  /** What {@link #readIdentity} returns. */
+  public record FileIdentity(long inode, long sizeBytes, boolean isDirectory) {}
 
   private final Descriptor directory;
   private final Arena arena = Arena.ofAuto();
@@ -41,6 +55,11 @@ public final class RootDirectory implements AutoCloseable {
   private final MemorySegment openOptions =
       arena.allocateFrom(
           JAVA_LONG, Descriptor.O_CLOEXEC | O_NOCTTY | O_NONBLOCK, 0, RESOLVE_IN_ROOT);
+
+  private final MemorySegment lookupOptions =
+      arena.allocateFrom(JAVA_LONG, Descriptor.O_CLOEXEC | O_PATH, 0, RESOLVE_IN_ROOT);
+  private final MemorySegment linkLookupOptions =
+      arena.allocateFrom(JAVA_LONG, Descriptor.O_CLOEXEC | O_PATH | O_NOFOLLOW, 0, RESOLVE_IN_ROOT);
 
   public RootDirectory(int pid) throws ErrnoException {
     directory = Descriptor.openFile(Path.of("/proc/" + pid + "/root"), Descriptor.Access.READ);
@@ -76,19 +95,48 @@ public final class RootDirectory implements AutoCloseable {
         && (status.get(JAVA_INT, MODE_OFFSET) & S_IFMT) == S_IFIFO;
   }
 
-  /** Opens a file for reading. Returns nothing if there is none at {@code path}. */
-  public Optional<Descriptor> openFile(String path) throws ErrnoException {
+  /**
+   * Returns a descriptor of what a call of the process finds at {@code path}, without opening that
+   * file. Returns nothing if the lookup fails, or passes {@code /proc/self}.
+   */
+  public Optional<Descriptor> resolvePath(String path, boolean followsLink) throws ErrnoException {
+    long result = openPath(path, followsLink ? lookupOptions : linkLookupOptions);
+    return LOOKUP_ERRORS.contains(-result)
+        ? Optional.empty()
+        : Optional.of(new Descriptor(SystemCall.OPENAT2.checkResult(result)));
+  }
+
+  /** Describes a result of {@link #resolvePath}. */
+  public FileIdentity readIdentity(Descriptor file) throws ErrnoException {
+    pathBuffer.set(JAVA_BYTE, 0, (byte) 0);
+    SystemCall.STATX.checkResult(
+        SystemCall.STATX.tryInvokeFast(
+            file.getNumber(),
+            pathBuffer.address(),
+            AT_EMPTY_PATH,
+            STATX_TYPE | STATX_INO | STATX_SIZE,
+            status.address()));
+    return new FileIdentity(
+        status.get(JAVA_LONG, INODE_OFFSET),
+        status.get(JAVA_LONG, SIZE_OFFSET),
+        (status.get(JAVA_INT, MODE_OFFSET) & S_IFMT) == S_IFDIR);
+  }
+
+  private long openPath(String path, MemorySegment options) {
     pathBuffer.setString(0, path);
     long result;
     do {
       result =
           SystemCall.OPENAT2.tryInvoke(
-              directory.getNumber(),
-              pathBuffer.address(),
-              openOptions.address(),
-              openOptions.byteSize());
+              directory.getNumber(), pathBuffer.address(), options.address(), options.byteSize());
       // A concurrent rename or mount anywhere on the machine fails a lookup that contains "..".
     } while (result == -ErrnoException.EAGAIN && path.contains(".."));
+    return result;
+  }
+
+  /** Opens a file for reading. Returns nothing if there is none at {@code path}. */
+  public Optional<Descriptor> openFile(String path) throws ErrnoException {
+    long result = openPath(path, openOptions);
     if (result == -ErrnoException.ENOENT
         || result == -ErrnoException.ENOTDIR
         || (result < 0 && findVersion(path, /* followsLink= */ true).isEmpty())) {

@@ -70,6 +70,7 @@ public final class AccessRecorder implements SystemCallHandler {
   private volatile Optional<String> hiddenRead = Optional.empty();
   private volatile TemporaryDirectories temporaryDirectories = TemporaryDirectories.IN_MEMORY;
   private volatile Optional<AllocationObserver> allocations = Optional.empty();
+  private volatile Optional<AccessFiller> filler = Optional.empty();
 
   /** The kernel permits only one seccomp listener for a process. */
   private boolean hasRequestedListener;
@@ -111,6 +112,13 @@ public final class AccessRecorder implements SystemCallHandler {
 
   public ReplacedSourceGuard getSourceGuard() {
     return sourceGuard;
+  }
+
+  /** Must precede the launch of a task that has some. */
+  public void setMissingFiles(MissingFiles files) {
+    filler =
+        Optional.of(
+            new AccessFiller(files, path -> !mayHaveCreatedLink && rootPaths.containsPath(path)));
   }
 
   @Override
@@ -268,9 +276,16 @@ public final class AccessRecorder implements SystemCallHandler {
       if (!refused) {
         inspectCall(listener);
       }
+    } catch (MissingFiles.FillException _) {
+      refused = true;
     } catch (IOException | RuntimeException e) {
       failure = Optional.of(String.valueOf(e.getMessage()));
       sourceGuard.markIncomplete();
+      // A server that the task connects to cannot see its mounts.
+      refused =
+          e instanceof UnobservableException
+              && listener.getNumber() != ObservedCall.CONNECT.getNumber()
+              && !tryFillAllFiles();
     }
     refused |= sourceGuard.refusesCalls();
     if (!(refused ? listener.refuseCall() : listener.continueCall())) {
@@ -284,6 +299,19 @@ public final class AccessRecorder implements SystemCallHandler {
 
     if (failure.isPresent() && incompletenessReason.isEmpty()) {
       incompletenessReason = failure;
+    }
+  }
+
+  /** Precedes a call that can reach any file. */
+  private boolean tryFillAllFiles() {
+    try {
+      if (filler.isPresent()) {
+        filler.get().files().fillAllFiles();
+      }
+      return true;
+    } catch (IOException e) {
+      // After any other failure the call can proceed, since an early read discards the attempt.
+      return !(e instanceof MissingFiles.FillException);
     }
   }
 
@@ -358,7 +386,7 @@ public final class AccessRecorder implements SystemCallHandler {
     if (accesses.size() >= MAX_ACCESS_COUNT) {
       throw new UnobservableException("it makes over " + MAX_ACCESS_COUNT + " distinct accesses");
     }
-    for (FileAccess decoded : CallDecoder.decodeCall(call, arguments)) {
+    for (FileAccess decoded : CallDecoder.decodeCall(call, arguments, filler)) {
       FileAccess access = existenceTests.classifyAccess(decoded, listener.getThreadId());
       if (accesses.putIfAbsent(access, FileAccess.Lookup.SKIPPED) == null) {
         sourceGuard.recordAccess(access.path());
@@ -378,7 +406,7 @@ public final class AccessRecorder implements SystemCallHandler {
 
   private void prepareRename(ObservedCall call, CallArguments callArguments, int threadId) {
     try {
-      for (FileAccess access : CallDecoder.decodeCall(call, callArguments)) {
+      for (FileAccess access : CallDecoder.decodeCall(call, callArguments, filler)) {
         if (access.operation() == Operation.READ_TREE && !copyUp.hasDamagedDirectory()) {
           copyUp.prepareRename(access.path(), callArguments.root(), threadId);
         }

@@ -32,16 +32,23 @@ final class CallDecoder {
   private static final int MAX_INTERPRETER_COUNT = 7;
 
   private final CallArguments arguments;
+  private final Optional<AccessFiller> filler;
   private final List<FileAccess> accesses = new ArrayList<>(2);
 
-  private CallDecoder(CallArguments arguments) {
+  private CallDecoder(CallArguments arguments, Optional<AccessFiller> filler) {
+    this.filler = filler;
     this.arguments = arguments;
   }
 
-  static List<FileAccess> decodeCall(ObservedCall call, CallArguments arguments)
+  /** Returns the accesses of the call, once {@code filler} has given their files their content. */
+  static List<FileAccess> decodeCall(
+      ObservedCall call, CallArguments arguments, Optional<AccessFiller> filler)
       throws IOException {
-    var decoder = new CallDecoder(arguments);
+    var decoder = new CallDecoder(arguments, filler);
     decoder.addAccesses(call);
+    if (filler.isPresent()) {
+      filler.get().fillFiles(call, decoder.accesses, arguments.root());
+    }
     return decoder.accesses;
   }
 
@@ -161,6 +168,9 @@ final class CallDecoder {
     for (int count = 0; next.isPresent() && count <= MAX_INTERPRETER_COUNT; count++) {
       next = arguments.replaceProcessLink(next.get(), /* includesLastName= */ true);
       addAccess(Operation.EXECUTE, next, true);
+      if (next.isPresent() && filler.isPresent()) {
+        filler.get().fillFile(accesses.getLast(), arguments.root());
+      }
       next = next.isEmpty() ? next : findInterpreter(next.get());
     }
   }

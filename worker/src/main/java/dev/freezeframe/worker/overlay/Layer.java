@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A read-only layer on disk.
@@ -20,6 +21,7 @@ import java.util.Set;
  * @param newestTimeNanos the latest modification time that some machine's clock can have assigned
  * @param largeFileDigests by absolute path. Smaller files are hashed if a task reads them.
  * @param linkNames the last name in the path of each symbolic link
+ * @param placeholders those of this layer and of its base
  */
 public record Layer(
     List<Path> directories,
@@ -28,7 +30,28 @@ public record Layer(
     SequencedMap<Path, List<Path>> hardLinks,
     long newestTimeNanos,
     Map<Path, Digest> largeFileDigests,
-    Set<String> linkNames) {
+    Set<String> linkNames,
+    List<Placeholders> placeholders) {
+  /** Describes a layer all of whose files have their content. */
+  public Layer(
+      List<Path> directories,
+      List<Path> mountedDirectories,
+      Map<Path, Integer> restrictedModes,
+      SequencedMap<Path, List<Path>> hardLinks,
+      long newestTimeNanos,
+      Map<Path, Digest> largeFileDigests,
+      Set<String> linkNames) {
+    this(
+        directories,
+        mountedDirectories,
+        restrictedModes,
+        hardLinks,
+        newestTimeNanos,
+        largeFileDigests,
+        linkNames,
+        List.of());
+  }
+
   public static List<Path> listDirectories(List<Layer> layers) {
     return layers.stream().flatMap(layer -> layer.directories().stream()).toList();
   }
@@ -56,6 +79,7 @@ public record Layer(
         hardLinks,
         Math.max(newestTimeNanos, base.newestTimeNanos),
         digests,
-        names);
+        names,
+        Stream.concat(placeholders.stream(), base.placeholders.stream()).toList());
   }
 }

@@ -10,6 +10,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.LayerPrefetch;
+import dev.freezeframe.worker.linux.InodeEvents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The read-only layers that a worker's attempts share. Thread-safe. */
-public final class LayerCache {
+public final class LayerCache implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LayerCache.class);
   private static final int MAX_UNUSED_LAYERS = 64;
 
@@ -96,6 +97,10 @@ public final class LayerCache {
     }
 
     void deleteFiles() throws IOException {
+      Stream.ofNullable(complete)
+          .flatMap(layer -> layer.placeholders().stream())
+          .filter(files -> files.getDirectory().equals(directory))
+          .forEach(Placeholders::stopWatching);
       LocalFiles.deleteRecursively(directory);
       LocalFiles.deleteRecursively(getWhiteoutDirectory());
       LocalFiles.deleteRecursively(getModeDirectory());
@@ -114,13 +119,15 @@ public final class LayerCache {
   private long lastLayerNumber;
   private long writebackErrorCount;
   private boolean evictionScheduled;
+  private Optional<InodeEvents> events = Optional.empty();
+  private boolean hasOpenedEvents;
 
   /** Deletes the layers of the previous incarnation, which were never synced to disk. */
   public LayerCache(Path directory, BlobStore store, BlobFetcher fetcher) throws IOException {
     LocalFiles.deleteRecursively(directory);
     this.directory = Files.createDirectories(directory);
     this.store = store;
-    this.writer = new LayerWriter(store, fetcher);
+    this.writer = new LayerWriter(store, fetcher, this::openEvents);
   }
 
   /**
@@ -233,6 +240,7 @@ public final class LayerCache {
                             part.equals(layer.directory)
                                 || part.equals(layer.getWhiteoutDirectory()))
                     .toList(),
+                complete.placeholders(),
                 run);
         layer.complete = complete;
       }
@@ -351,5 +359,18 @@ public final class LayerCache {
       }
     }
     return removed;
+  }
+
+  private synchronized Optional<InodeEvents> openEvents() {
+    if (!hasOpenedEvents) {
+      events = InodeEvents.tryOpen(directory);
+    }
+    hasOpenedEvents = true;
+    return events;
+  }
+
+  @Override
+  public synchronized void close() {
+    events.ifPresent(InodeEvents::close);
   }
 }

@@ -6,13 +6,16 @@ import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.LocalFiles;
+import dev.freezeframe.protocol.Digest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -26,6 +29,7 @@ final class LayerFingerprint {
   private static final int CHECK_INTERVAL_FACTOR = 50;
 
   private final List<Path> directories;
+  private final List<Placeholders> placeholders;
   private final long expectedHash;
 
   /** Guards the fields below. */
@@ -36,12 +40,13 @@ final class LayerFingerprint {
   private boolean isDamaged;
 
   /** {@code run} is the one for which the layer has just been created, if that is known. */
-  LayerFingerprint(List<Path> directories, Optional<String> run)
+  LayerFingerprint(List<Path> directories, List<Placeholders> placeholders, Optional<String> run)
       throws IOException, InterruptedException {
     run.ifPresent(checkedRuns::add);
     this.directories = directories;
+    this.placeholders = placeholders;
     long startNanos = System.nanoTime();
-    this.expectedHash = computeHash(directories);
+    this.expectedHash = computeHash();
     this.nextCheckNanos = computeNextCheckNanos(startNanos);
   }
 
@@ -63,7 +68,7 @@ final class LayerFingerprint {
 
   private boolean hasExpectedHash() throws InterruptedException {
     try {
-      return computeHash(directories) == expectedHash;
+      return computeHash() == expectedHash;
     } catch (IOException _) {
       return false;
     }
@@ -74,7 +79,9 @@ final class LayerFingerprint {
   }
 
   /** Returns a sum, which does not depend on the order of the entries. */
-  private static long computeHash(List<Path> directories) throws IOException, InterruptedException {
+  private long computeHash() throws IOException, InterruptedException {
+    Map<Path, Digest> unfilledDigests = new HashMap<>();
+    placeholders.forEach(files -> unfilledDigests.putAll(files.listDigests()));
     AtomicLong hash = new AtomicLong();
     List<Path> paths = directories;
     while (!paths.isEmpty()) {
@@ -87,7 +94,11 @@ final class LayerFingerprint {
             hash.addAndGet(
                 Digests.computeId(
                     ByteString.copyFromUtf8(
-                        path + "\0" + status.mode() + "\0" + describeContent(status))));
+                        path
+                            + "\0"
+                            + status.mode()
+                            + "\0"
+                            + describeContent(status, unfilledDigests))));
             if (status.isDirectory()) {
               children.addAll(LocalFiles.listChildren(path));
             }
@@ -97,7 +108,8 @@ final class LayerFingerprint {
     return hash.get();
   }
 
-  private static String describeContent(FileStatus status) throws IOException {
+  private static String describeContent(FileStatus status, Map<Path, Digest> unfilledDigests)
+      throws IOException {
     if (status.isSymbolicLink()) {
       return Files.readSymbolicLink(status.path()).toString();
     }
@@ -106,6 +118,10 @@ final class LayerFingerprint {
     }
     if ((status.mode() & FileMetadata.OWNER_READ_BIT) == 0) {
       return Long.toString(status.changeTimeNanos());
+    }
+    Digest unfilled = unfilledDigests.get(status.path());
+    if (unfilled != null) {
+      return Digests.toHex(unfilled);
     }
     try (InputStream content = Files.newInputStream(status.path())) {
       return Digests.toHex(

@@ -1,5 +1,7 @@
 package dev.freezeframe.worker.overlay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.artifact.store.Reservation;
@@ -14,6 +16,7 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.InputHandle;
 import dev.freezeframe.protocol.LayerContent;
 import dev.freezeframe.protocol.WorkerAddress;
+import dev.freezeframe.worker.linux.InodeEvents;
 import dev.freezeframe.worker.linux.OverlayMarkers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +26,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Creates read-only layers. Thread-safe.
@@ -43,9 +50,11 @@ final class LayerWriter {
   private final BlobStore store;
   private final BlobFetcher fetcher;
   private final PackExtractor extractor;
+  private final Supplier<Optional<InodeEvents>> events;
 
-  LayerWriter(BlobStore store, BlobFetcher fetcher) {
-
+  /** {@code events} provides the group that watches placeholders, without which there are none. */
+  LayerWriter(BlobStore store, BlobFetcher fetcher, Supplier<Optional<InodeEvents>> events) {
+    this.events = events;
     this.store = store;
     this.fetcher = fetcher;
     this.extractor = new PackExtractor(store);
@@ -71,15 +80,30 @@ final class LayerWriter {
     }
     List<RemoteTree> trees = changes.listEntries();
     LayerEntries entries = new LayerEntries();
+    List<RemoteTree> deferredFiles = new ArrayList<>();
     try (Reservation reservation = store.createReservation()) {
       reservation.readBlobs(
           () -> {
-            fetcher.fetchTrees(trees, reservation);
-            for (RemoteTree tree : trees) {
-              entries.addTree(tree.entry(), store);
-            }
-            writeEntries(directory, entries);
+            deferredFiles.addAll(fetchEntries(trees, entries, reservation));
+            writeEntries(
+                directory,
+                entries,
+                deferredFiles.stream()
+                    .map(file -> file.entry().getPath())
+                    .collect(Collectors.toSet()));
           });
+    }
+    List<Placeholders> placeholders =
+        deferredFiles.isEmpty()
+            ? List.of()
+            : List.of(new Placeholders(directory, store, fetcher, events.get().orElseThrow()));
+    for (Placeholders files : placeholders) {
+      try {
+        files.addFiles(deferredFiles);
+      } catch (IOException | InterruptedException e) {
+        files.stopWatching();
+        throw e;
+      }
     }
     Map<Path, Integer> restrictedModes =
         RestrictedDirectories.moveModes(
@@ -95,7 +119,8 @@ final class LayerWriter {
         entries.listHardLinks(),
         entries.getNewestTimeNanos(),
         listLargeFileDigests(directory, entries),
-        entries.listLinkNames());
+        entries.listLinkNames(),
+        placeholders);
   }
 
   /**
@@ -135,6 +160,39 @@ final class LayerWriter {
     }
   }
 
+  /**
+   * Adds {@code trees} to {@code entries}, and returns the files that it leaves to {@link
+   * Placeholders}.
+   */
+  private List<RemoteTree> fetchEntries(
+      List<RemoteTree> trees, LayerEntries entries, Reservation reservation)
+      throws IOException, InterruptedException {
+    fetcher.fetchListings(trees, Long.MAX_VALUE, reservation);
+    List<RemoteTree> files = new ArrayList<>();
+    for (RemoteTree tree : trees) {
+      entries.addTree(tree.entry(), store);
+      for (FileEntry file : entries.getFiles().subList(files.size(), entries.getFiles().size())) {
+        files.add(new RemoteTree(file, tree.holders()));
+      }
+    }
+    // Of several entries with one path, any may be written last.
+    Map<String, Long> entryCounts =
+        Stream.concat(
+                entries.getFiles().stream(),
+                entries.getLinkedFiles().stream().flatMap(List::stream))
+            .collect(Collectors.groupingBy(FileEntry::getPath, Collectors.counting()));
+    Map<Boolean, List<RemoteTree>> filesByDeferral =
+        files.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    file ->
+                        Placeholders.canDefer(file.entry())
+                            && entryCounts.getOrDefault(file.entry().getPath(), 0L) == 1
+                            && events.get().isPresent()));
+    fetcher.fetchTrees(requireNonNull(filesByDeferral.get(false)), reservation);
+    return requireNonNull(filesByDeferral.get(true));
+  }
+
   private static Map<Path, Digest> listLargeFileDigests(Path layer, LayerEntries entries) {
     Map<Path, Digest> digests = new HashMap<>();
     for (FileEntry file : entries.getFiles()) {
@@ -160,7 +218,7 @@ final class LayerWriter {
     }
   }
 
-  private void writeEntries(Path layer, LayerEntries entries)
+  private void writeEntries(Path layer, LayerEntries entries, Set<String> deferredPaths)
       throws IOException, InterruptedException {
     TreeWriter writer = new TreeWriter(layer);
     List<FileEntry> unpackedFiles = new ArrayList<>();
@@ -168,6 +226,8 @@ final class LayerWriter {
     for (FileEntry file : entries.getFiles()) {
       if (file.hasPacked()) {
         packedFiles.add(file);
+      } else if (deferredPaths.contains(file.getPath())) {
+        Placeholders.createFile(layer, writer, file);
       } else {
         writer.createParents(file.getPath());
         unpackedFiles.add(file);

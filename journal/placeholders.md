@@ -1,0 +1,35 @@
+# Fetching only the files that a Ninja task uses
+
+A task of a Ninja build sees the outputs of all its ancestors, and a test those of the whole build. Each worker stored all of them twice.
+
+A layer now has a hole for each large file. The seccomp handler resolves each observed path in the task's root, and fills the file if its inode is such a
+placeholder. A worker that joined after a build with 200 MB of outputs, and ran only tests that read none of them, stored 2 MB afterwards.
+
+**Wrong guess:** that `stat` need not count. Filling changes the ctime, and `tar --sparse` takes a file without blocks for a hole, so
+`ls -l` on a directory fetches its large files. Packed files, of up to 256 KiB in an upload, and files of up to 64 KiB are still fetched with their layer.
+
+## Accesses that the handler misses
+
+The worker's lookup differs from the task's if a link leads through `/proc/self`, or if another thread changes the path in between. The first version had a list of
+such paths, and still read zeros through a link on the host.
+
+| Option | Outcome |
+| --- | --- |
+| No file until it is filled | A miss is `ENOENT`, which `test -f` and globs take for an answer, and the overlay caches it. |
+| A socket or a loop of links | `stat` and `readdir` show the wrong type, and the overlay keeps the old inode. |
+| Mode 000 | The task's root ignores it. |
+| `metacopy` stubs with a missing data file | Needs root or Linux 6.16. |
+| A write lease on each placeholder | A descriptor for each, and after 45 s the kernel lets the task read zeros. |
+| A fanotify mark on each placeholder | Chosen. The task can read zeros, but its result is never accepted. It replaces the list, and covers a refused filter and the worker's own reads. |
+
+Without root the event has no PID, so every attempt that has the layer is discarded. **Wrong guesses:** that their next attempts could simply run unobserved, which
+fails the rename of a directory without root; and that the worker's read-only close means a read, although the JDK opens a file to set its time.
+
+A layer of changes lies above that of an earlier build, whose blobs may be gone. So "all files" means those that the task can see.
+
+## Cost
+
+Resolving every path cost the handlers 12.4 and 12.8 s for the library of libgit2, against 9.0 s without placeholders. They now skip a path in the roots that has neither
+the name of a placeholder nor a link. What that gains has not been measured.
+
+A call that waits is a blocked call, which a freeze accepts as stopped: in one trial a pause took 26 ms while the file's holders were suspended.
