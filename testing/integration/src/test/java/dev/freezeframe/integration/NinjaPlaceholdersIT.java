@@ -171,7 +171,9 @@ class NinjaPlaceholdersIT {
       // The replica of an output with the same content could give the third worker the file.
       String command =
           probe.createCommand(
-              "wait_for_gate $FREEZEFRAME_TASK; cat " + path + " | cksum > $FREEZEFRAME_TASK");
+              "wait_for_gate $FREEZEFRAME_TASK; timeout 600 cat "
+                  + path
+                  + " | cksum > $FREEZEFRAME_TASK");
       build.writeFile("build/command", command);
       build.writeManifest(
           tasks.stream().map("build %s: sh\n  c = . ./command\n"::formatted).collect(joining()));
@@ -196,7 +198,10 @@ class NinjaPlaceholdersIT {
       assertThat(holders).hasSize(2);
       holders.forEach(three::suspendNode);
       probe.openGate(reader);
-      waitUntil("cat waits for the file", () -> isWaiting("cat " + path));
+      waitUntil("cat waits for the file", () -> isWaiting("cat " + path, "seccomp"));
+      waitUntil(
+          "the rest of the task is stopped",
+          () -> isWaiting("timeout 600 cat " + path, "ptrace_stop"));
 
       try {
         run.pauseThroughApi();
@@ -224,12 +229,12 @@ class NinjaPlaceholdersIT {
     assertThat(exec.expectSuccess().stdout()).isEqualTo(content.substring(content.length() - 36));
   }
 
-  private static boolean isWaiting(String commandLine) {
+  private static boolean isWaiting(String commandLine, String kernelFunction) {
     return CommandRunner.forProgram("ps")
         .run("-e", "-ww", "-o", "wchan:40,args")
         .stdout()
         .lines()
-        .anyMatch(line -> line.contains("seccomp") && line.endsWith(" " + commandLine));
+        .anyMatch(line -> line.contains(kernelFunction) && line.endsWith(" " + commandLine));
   }
 
   private static TestRun runBuild(NinjaProject project) {

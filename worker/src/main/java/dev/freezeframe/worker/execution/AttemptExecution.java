@@ -157,7 +157,7 @@ final class AttemptExecution implements TaskExecution {
 
   @Override
   public void setCallHeld(boolean held) {
-    sandbox.ifPresent(launched -> launched.setCallHeld(held));
+    steps.getHeldCalls().setHeld(HeldCalls.Reason.PAUSE, held);
   }
 
   @Override

@@ -57,6 +57,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final ExposedDirectory pythonDirectory;
   private final TaskLog log;
   private final InputSpace.Share inputSpace;
+  private final HeldCalls heldCalls = new HeldCalls();
   private final ExecGuard execGuard = new ExecGuard();
   private final TaskExecution.Listener listener;
   private final DiskContention diskContention;
@@ -92,7 +93,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.endpoint = endpoint;
     this.pythonDirectory = pythonDirectory;
     this.inputSpace = inputSpace;
-    this.workspace = new Workspace(attempt, storage, inputSpace, launcher.getCapabilities());
+    this.workspace =
+        new Workspace(attempt, storage, inputSpace, launcher.getCapabilities(), heldCalls);
     this.log = storage.getLogs().createLog(attempt);
     this.linkedOutputs = new LinkedOutputs(storage.getStore());
     this.listener = listener;
@@ -104,6 +106,10 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
         new AllocationObserver(
             (file, sizeBytes) ->
                 storage.getDiskMonitor().announceAllocation(diskUser, file, sizeBytes));
+  }
+
+  HeldCalls getHeldCalls() {
+    return heldCalls;
   }
 
   DiskUser getDiskUser() {
@@ -169,6 +175,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
                 .<SystemCallHandler>map(recorder -> recorder.includeObserver(allocations)),
             exitListener);
     sandbox.setPausePolicy(specification.getOnPause());
+    heldCalls.setSandbox(sandbox);
     log.setFlusher(sandbox::flushLog);
     sandbox.setDebuggerStopListener(endpoint::setStoppedByDebugger);
     endpoint.markLaunched(sandbox::listProcesses);

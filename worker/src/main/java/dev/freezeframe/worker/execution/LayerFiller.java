@@ -29,6 +29,7 @@ final class LayerFiller implements MissingFiles {
   private final LayerLayout layout;
   private final List<Layer> layers;
   private final List<Part> parts;
+  private final HeldCalls heldCalls;
   private final long initialEarlyReadCount;
 
   /** Once a call has been refused the attempt is lost, so the later ones need not wait. */
@@ -39,7 +40,13 @@ final class LayerFiller implements MissingFiles {
   /** Whether every file had its content before the launch. */
   private volatile boolean wasComplete;
 
-  LayerFiller(AttemptId attempt, LayerLayout layout, List<Layer> layers, List<Part> parts) {
+  LayerFiller(
+      AttemptId attempt,
+      LayerLayout layout,
+      List<Layer> layers,
+      List<Part> parts,
+      HeldCalls heldCalls) {
+    this.heldCalls = heldCalls;
     this.layers = List.copyOf(layers);
     this.attempt = attempt;
     this.layout = layout;
@@ -174,6 +181,7 @@ final class LayerFiller implements MissingFiles {
     }
     long deadlineNanos = System.nanoTime() + FILL_TIMEOUT.toNanos();
     RetryBackoff backoff = new RetryBackoff(attempt, "fetch a file");
+    heldCalls.setHeld(HeldCalls.Reason.FETCH, true);
     try {
       while (true) {
         try {
@@ -189,6 +197,8 @@ final class LayerFiller implements MissingFiles {
     } catch (IOException | InterruptedException | RuntimeException e) {
       failure = Optional.of(new FillException(e));
       throw failure.orElseThrow();
+    } finally {
+      heldCalls.setHeld(HeldCalls.Reason.FETCH, false);
     }
   }
 

@@ -63,7 +63,7 @@ final class RootMounts {
   }
 
   /** Creates the missing layers, and returns the scratch directories that the mounts need. */
-  Set<Path> acquireLayers() throws IOException, InterruptedException {
+  Set<Path> acquireLayers(HeldCalls heldCalls) throws IOException, InterruptedException {
     List<LayerFiller.Part> parts = new ArrayList<>();
     for (ByteString key : overlay.getLayerKeysList()) {
       LayerCache.ContentSource source = () -> storage.getLeader().getLayer(attempt, key);
@@ -73,7 +73,7 @@ final class RootMounts {
           .placeholders()
           .forEach(files -> parts.add(new LayerFiller.Part(files, source)));
     }
-    filler = Optional.of(new LayerFiller(attempt, layout, layers, parts));
+    filler = Optional.of(new LayerFiller(attempt, layout, layers, parts, heldCalls));
     filler
         .orElseThrow()
         .beginAttempt(needsAllFiles ? Optional.empty() : Optional.of(listKnownReads()));

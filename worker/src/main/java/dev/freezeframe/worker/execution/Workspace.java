@@ -46,6 +46,7 @@ final class Workspace {
   private final WorkerStorage storage;
   private final InputSpace.Share inputSpace;
   private final SandboxCapabilities capabilities;
+  private final HeldCalls heldCalls;
   private volatile Optional<ScratchDirectories.Tree> scratch = Optional.empty();
   private volatile Optional<PrivateDirectory> privateDirectory = Optional.empty();
   private volatile Optional<RootMounts> roots = Optional.empty();
@@ -61,7 +62,9 @@ final class Workspace {
       AttemptId attempt,
       WorkerStorage storage,
       InputSpace.Share inputSpace,
-      SandboxCapabilities capabilities) {
+      SandboxCapabilities capabilities,
+      HeldCalls heldCalls) {
+    this.heldCalls = heldCalls;
     this.attempt = attempt;
     this.storage = storage;
     this.inputSpace = inputSpace;
@@ -78,7 +81,7 @@ final class Workspace {
       directories.addAll(PrivateDirectory.listOutputParents(privateOutputs));
     } else if (capabilities.overlays()) {
       roots = Optional.of(new RootMounts(attempt, specification, storage));
-      directories.addAll(roots.orElseThrow().acquireLayers());
+      directories.addAll(roots.orElseThrow().acquireLayers(heldCalls));
     } else {
       throw new InvalidTreeException(
           "a Ninja build needs overlay mounts in a mount namespace, which this worker's machine does not permit");

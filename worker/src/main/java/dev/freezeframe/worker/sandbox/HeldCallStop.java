@@ -6,9 +6,8 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Stops a task, and so its clocks, while the worker holds one of its calls of the task API. A task
- * that a pause waits for has to run on to its safepoints, and so sees the delay. Runs on the event
- * loop.
+ * Stops a task, and so its clocks, while the worker holds one of its calls. A task that a pause
+ * waits for has to run on to its safepoints, and so sees the delay. Runs on the event loop.
  */
 final class HeldCallStop {
   /** A shorter hold stays visible. Most end, or become the stop of a pause, well before. */

@@ -84,7 +84,7 @@ public interface Sandbox {
   void discardCommand(String cause);
 
   /**
-   * Begins or ends a period in which a call of the task API waits because of a pause. The processes
+   * Begins or ends a period in which the worker holds a call, for a pause or a fetch. The processes
    * are stopped for it, subject to {@link #setRunningToSafepoint}.
    */
   void setCallHeld(boolean held);
