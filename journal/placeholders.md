@@ -23,7 +23,7 @@ such paths, and still read zeros through a link on the host.
 | A fanotify mark on each placeholder | Chosen. The task can read zeros, but its result is never accepted. It replaces the list, and covers a refused filter and the worker's own reads. |
 
 Without root the event has no PID, so every attempt that has the layer is discarded. **Wrong guesses:** that their next attempts could simply run unobserved, which
-fails the rename of a directory without root; and that the worker's read-only close means a read, although the JDK opens a file to set its time.
+fails the rename of a directory without root; and that the worker's read-only close means a read, although the JDK opens a file to set its time. The worker's own opens count too, except during the fill: the copy-up of a hole reads nothing.
 
 A layer of changes lies above that of an earlier build, whose blobs may be gone. So "all files" means those that the task can see.
 

@@ -65,6 +65,9 @@ public final class Placeholders {
     /** Whether a failed write or another process may have left other bytes than zeros. */
     private volatile boolean isDirty;
 
+    /** Whether the events that are being delivered can be those of the worker's own write. */
+    private volatile boolean isBeingFilled;
+
     private Placeholder(RemoteTree source, long inode) {
       this.source = source;
       this.inode = inode;
@@ -143,8 +146,8 @@ public final class Placeholders {
                   path,
                   WATCHED_EVENTS,
                   (mask, isOwnProcess) -> {
-                    // The worker opens the file to fill it, and never maps it.
-                    if (!isOwnProcess || (mask & InodeEvents.READ) != 0) {
+                    // An open suffices: a mapping, or the copy-up of a hole, reports no read.
+                    if (!isOwnProcess || !file.isBeingFilled || (mask & InodeEvents.READ) != 0) {
                       file.isDirty = true;
                       earlyReadCount.incrementAndGet();
                     }
@@ -269,6 +272,7 @@ public final class Placeholders {
         return;
       }
       events.deliverEvents();
+      file.isBeingFilled = true;
       FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE, NOFOLLOW_LINKS);
       try (OutputStream output =
           file.isDirty ? Channels.newOutputStream(channel) : new SparseFile(channel)) {
@@ -284,6 +288,8 @@ public final class Placeholders {
       filesByPath.remove(entry.getPath());
       filesByInode.remove(file.inode);
     } finally {
+      events.deliverEvents();
+      file.isBeingFilled = false;
       file.lock.unlock();
     }
   }
