@@ -30,6 +30,13 @@ A layer of changes lies above that of an earlier build, whose blobs may be gone.
 ## Cost
 
 Resolving every path cost the handlers 12.4 and 12.8 s for the library of libgit2, against 9.0 s without placeholders. They now skip a path in the roots that has neither
-the name of a placeholder nor a link. What that gains has not been measured.
+the name of a placeholder nor a link. With that, all of libgit2 on a new cluster of two workers, on eight reserved cores at a machine load of 210 to 360, in two alternating pairs:
+
+| CPU seconds | Without placeholders | With them |
+| --- | --- | --- |
+| Handlers | 49.0, 53.3 | 53.4, 58.9 |
+| Workers in all | 90.0, 97.7 | 95.9, 105.3 |
+
+The wall times, 44 and 69 s against 39 and 66 s, show only the load. Paths outside the roots, such as system headers, are still resolved.
 
 A call that waits is a blocked call, which a freeze accepts as stopped: in one trial a pause took 26 ms while the file's holders were suspended.
