@@ -9,9 +9,14 @@ import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.OutputUse;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Classifies the tasks that read a producer's outputs, which decides where its replica goes. */
 final class OutputConsumers {
+  /** With fewer, a worker of a large cluster rarely gets two of them. */
+  private static final int MIN_HOT_DEPENDENT_COUNT = 32;
+
   private OutputConsumers() {}
 
   static OutputUse classifyOutputs(TaskGraph graph, int producer) {
@@ -53,5 +58,13 @@ final class OutputConsumers {
     return ownInputCount > 0 && ownInputCount < inputs.size()
         ? OptionalInt.of(dependents[0])
         : OptionalInt.empty();
+  }
+
+  /** Returns the paths of the inputs of {@code task} whose producers have many dependents. */
+  static Set<String> listHotInputs(TaskGraph graph, int task) {
+    return graph.getPrivateInputs(task).getArtifactInputsList().stream()
+        .filter(input -> graph.getDependentCount(input.getProducer()) >= MIN_HOT_DEPENDENT_COUNT)
+        .map(ArtifactInput::getPath)
+        .collect(Collectors.toSet());
   }
 }

@@ -17,14 +17,10 @@ import dev.freezeframe.protocol.WorkerState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Derives the specification of a task's current attempt from replicated state. Free of I/O. */
 final class SpecificationBuilder {
-  /** With fewer, a worker of a large cluster rarely gets two of them. */
-  private static final int MIN_HOT_DEPENDENT_COUNT = 32;
-
   private final RunView run;
   private final InputHandles handles;
   private final AttemptSpecification.Builder specification = AttemptSpecification.newBuilder();
@@ -83,13 +79,7 @@ final class SpecificationBuilder {
   }
 
   private void addInputs(int task) {
-    Set<String> hotPaths =
-        run.graph().getPrivateInputs(task).getArtifactInputsList().stream()
-            .filter(
-                input ->
-                    run.graph().getDependentCount(input.getProducer()) >= MIN_HOT_DEPENDENT_COUNT)
-            .map(ArtifactInput::getPath)
-            .collect(Collectors.toSet());
+    Set<String> hotPaths = OutputConsumers.listHotInputs(run.graph(), task);
     for (SavedEntry input : PrivateInputs.listInputs(run, task)) {
       specification.addInputs(
           handles.createHandle(input).setIsHot(hotPaths.contains(input.path())));

@@ -47,6 +47,20 @@ class OutputConsumersTest {
     assertThat(OutputConsumers.findJoiningTask(new TaskGraph(plan.build()), 0)).isEmpty();
   }
 
+  @Test
+  void anInputIsHotFrom32Dependents() {
+    int library = addTask();
+    int object = addTask();
+    int consumer = addTask(library, object);
+    plan.getTasksBuilder(consumer).getArtifactInputsBuilder(0).setPath("library");
+    plan.getTasksBuilder(consumer).getArtifactInputsBuilder(1).setPath("object");
+    IntStream.range(0, 30).forEach(_ -> addTask(library, object));
+    addTask(library);
+
+    assertThat(OutputConsumers.listHotInputs(new TaskGraph(plan.build()), consumer))
+        .containsExactly("library");
+  }
+
   private int addTask(int... producers) {
     TaskPlan.Builder task = plan.addTasksBuilder();
     for (int producer : producers) {
