@@ -229,6 +229,46 @@ class NinjaPlaceholdersIT {
     assertThat(exec.expectSuccess().stdout()).isEqualTo(content.substring(content.length() - 36));
   }
 
+  /** gdb would print the source line at which it finds the process. */
+  @Test
+  void aBacktraceReadsNoLargeSourceFile() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    String marker = UUID.randomUUID().toString();
+    project.writeFile(
+        "build/spin.c",
+        """
+        #include <signal.h>
+        #include <stdio.h>
+        static volatile sig_atomic_t has_ended;
+        static void record_end(int signal_number) { has_ended = 1; }
+        int main(int count, char **arguments) {
+          signal(SIGTERM, record_end);
+          fclose(fopen(arguments[1], "w"));
+          while (!has_ended) {}
+        }
+        // %s
+        """
+            .formatted(marker.repeat(FILE_BYTES / marker.length())));
+    project.runScript("cd build; cc -g -o spin spin.c");
+    project.writeFile(
+        "build/command",
+        probe.createCommand(
+            "./spin /tmp/ready & until [ -e /tmp/ready ]; do sleep 0.05; done;"
+                + " write_heartbeats_until end; kill $!; wait; touch output"));
+    project.writeManifest("build output: sh\n  c = . ./command\n");
+    TestRun run = project.submitPaused();
+    run.resumeThroughApi();
+    probe.waitForHeartbeats("output");
+    run.pauseThroughApi();
+
+    assertThat(run.runJson("backtrace", "output").toString()).contains("spin.c:");
+
+    run.resumeThroughApi();
+    probe.openGate("end");
+    run.waitUntilSucceeded();
+    assertThat(probe.listStartedAttempts("output")).containsExactly(1);
+  }
+
   private static boolean isWaiting(String commandLine, String kernelFunction) {
     return CommandRunner.forProgram("ps")
         .run("-e", "-ww", "-o", "wchan:40,args")

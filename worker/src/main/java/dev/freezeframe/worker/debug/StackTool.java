@@ -28,11 +28,15 @@ record StackTool(
     Function<MatchResult, String> frameFormatter) {
   private static final int MAX_FRAME_COUNT = 256;
 
-  /** Shows arguments, lines and inlined calls, but takes 0.3 s to start. */
+  /**
+   * Shows arguments, lines and inlined calls, but takes 0.3 s to start. It opens no source file,
+   * since that may be a placeholder.
+   */
   static final StackTool GDB =
       new StackTool(
           "gdb",
-          "gdb -nx -batch -iex 'set auto-load off' -ex 'thread apply all -ascending -c backtrace %d' -p"
+          ("gdb -nx -batch -iex 'set auto-load off' -iex 'set source open off'"
+                  + " -ex 'thread apply all -ascending -c backtrace %d' -p")
               .formatted(MAX_FRAME_COUNT),
           Pattern.compile(
               "Thread \\d+ \\(.*?(?:LWP|process) (?<id>\\d+)\\)?(?: \"(?<name>.*)\")?.*\\):"),

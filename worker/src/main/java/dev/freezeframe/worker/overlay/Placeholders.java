@@ -50,7 +50,7 @@ public final class Placeholders {
   private static final int WATCHED_EVENTS = InodeEvents.OPENED | InodeEvents.READ;
 
   /** The gdb of a backtrace reads these, and its calls are not observed. */
-  private static final List<String> DEBUG_FILE_SUFFIXES = List.of(".debug", ".dwo", ".dwp");
+  private static final List<String> DEBUG_FILE_SUFFIXES = List.of(".dbg", ".debug", ".dwo", ".dwp");
 
   private static final int OWNER_READ_WRITE_BITS = 0600;
 
@@ -277,6 +277,8 @@ public final class Placeholders {
       try (OutputStream output =
           file.isDirty ? Channels.newOutputStream(channel) : new SparseFile(channel)) {
         file.isDirty = true;
+        // Damage may have extended the file, which the layer's fingerprint does not yet cover.
+        channel.truncate(entry.getFile().getSizeBytes());
         store.copyBlob(entry.getFile(), output);
       }
       FileMetadata.applyModifiedTime(entry, path);

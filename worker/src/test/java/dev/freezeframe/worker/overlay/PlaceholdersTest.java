@@ -83,7 +83,9 @@ class PlaceholdersTest {
   @Test
   void aFillReplacesWhatAnotherProcessHasWritten() throws Exception {
     Process writer =
-        new ProcessBuilder("sh", "-c", "echo damage 1<> \"$0\"", file.toString()).start();
+        new ProcessBuilder(
+                "sh", "-c", "echo damage 1<> \"$0\"; echo damage >> \"$0\"", file.toString())
+            .start();
     assertThat(writer.waitFor()).isZero();
 
     placeholders.fillFiles(placeholders.listFiles(), Optional.empty());
