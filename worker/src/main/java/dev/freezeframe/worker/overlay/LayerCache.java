@@ -97,6 +97,7 @@ public final class LayerCache implements AutoCloseable {
     }
 
     void deleteFiles() throws IOException {
+      Stream.ofNullable(fingerprint).forEach(LayerFingerprint::stopWatching);
       Stream.ofNullable(complete)
           .flatMap(layer -> layer.placeholders().stream())
           .filter(files -> files.getDirectory().equals(directory))
@@ -121,6 +122,11 @@ public final class LayerCache implements AutoCloseable {
   private boolean evictionScheduled;
   private Optional<InodeEvents> events = Optional.empty();
   private boolean hasOpenedEvents;
+
+  /** A group has one listener for each inode, so the layers' watches need their own. */
+  private Optional<InodeEvents> changeEvents = Optional.empty();
+
+  private boolean hasOpenedChangeEvents;
 
   /** Deletes the layers of the previous incarnation, which were never synced to disk. */
   public LayerCache(Path directory, BlobStore store, BlobFetcher fetcher) throws IOException {
@@ -241,7 +247,8 @@ public final class LayerCache implements AutoCloseable {
                                 || part.equals(layer.getWhiteoutDirectory()))
                     .toList(),
                 complete.placeholders(),
-                run);
+                run,
+                this::openChangeEvents);
         layer.complete = complete;
       }
     } finally {
@@ -369,8 +376,17 @@ public final class LayerCache implements AutoCloseable {
     return events;
   }
 
+  private synchronized Optional<InodeEvents> openChangeEvents() {
+    if (!hasOpenedChangeEvents) {
+      changeEvents = InodeEvents.tryOpen(directory);
+    }
+    hasOpenedChangeEvents = true;
+    return changeEvents;
+  }
+
   @Override
   public synchronized void close() {
+    changeEvents.ifPresent(InodeEvents::close);
     events.ifPresent(InodeEvents::close);
   }
 }

@@ -7,6 +7,7 @@ import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.worker.linux.InodeEvents;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -22,13 +23,18 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 
 /** Detects a change of any name, mode or content in a layer after its creation. Thread-safe. */
 final class LayerFingerprint {
   /** Within one run, the checks of a layer are this many times their duration apart. */
   private static final int CHECK_INTERVAL_FACTOR = 50;
 
+  /** A smaller layer is read quickly. */
+  static final int MIN_WATCHED_FILE_COUNT = 1000;
+
   private final List<Path> directories;
+  private final Supplier<Optional<InodeEvents>> events;
   private final List<Placeholders> placeholders;
   private final long expectedHash;
 
@@ -37,32 +43,62 @@ final class LayerFingerprint {
 
   private final Set<String> checkedRuns = new HashSet<>();
   private long nextCheckNanos;
+  private long checkIntervalNanos;
+  private int fileCount;
+
+  /** Covers the layer since its last check. A layer that only one run uses needs none. */
+  private volatile Optional<LayerWatch> watch = Optional.empty();
+
   private boolean isDamaged;
 
   /** {@code run} is the one for which the layer has just been created, if that is known. */
-  LayerFingerprint(List<Path> directories, List<Placeholders> placeholders, Optional<String> run)
+  LayerFingerprint(
+      List<Path> directories,
+      List<Placeholders> placeholders,
+      Optional<String> run,
+      Supplier<Optional<InodeEvents>> events)
       throws IOException, InterruptedException {
     run.ifPresent(checkedRuns::add);
     this.directories = directories;
     this.placeholders = placeholders;
+    this.events = events;
     long startNanos = System.nanoTime();
     this.expectedHash = computeHash();
-    this.nextCheckNanos = computeNextCheckNanos(startNanos);
+    scheduleCheck(startNanos);
   }
 
-  /** Reads the layer again, unless that has recently been done for {@code run}. */
+  /** Reads the layer again, unless it has recently been confirmed for {@code run}. */
   boolean isIntact(String run) throws InterruptedException {
     lock.lockInterruptibly();
     try {
       long startNanos = System.nanoTime();
-      if (!isDamaged && (!checkedRuns.contains(run) || startNanos - nextCheckNanos >= 0)) {
-        isDamaged = !hasExpectedHash();
-        checkedRuns.add(run);
-        nextCheckNanos = computeNextCheckNanos(startNanos);
+      boolean isNewRun = checkedRuns.add(run);
+      if (isNewRun && watch.filter(present -> !present.mayHaveChanged()).isPresent()) {
+        nextCheckNanos = startNanos + checkIntervalNanos;
+      } else if (!isDamaged && (isNewRun || startNanos - nextCheckNanos >= 0)) {
+        checkLayer(run, isNewRun);
+        scheduleCheck(startNanos);
       }
       return !isDamaged;
     } finally {
       lock.unlock();
+    }
+  }
+
+  void stopWatching() {
+    watch.ifPresent(LayerWatch::removeListeners);
+  }
+
+  private void checkLayer(String run, boolean isNewRun) throws InterruptedException {
+    stopWatching();
+    boolean needsWatch = (isNewRun || watch.isPresent()) && fileCount >= MIN_WATCHED_FILE_COUNT;
+    watch = needsWatch ? events.get().map(LayerWatch::new) : Optional.empty();
+    try {
+      isDamaged = !hasExpectedHash();
+    } catch (InterruptedException e) {
+      checkedRuns.remove(run);
+      stopWatching();
+      throw e;
     }
   }
 
@@ -74,8 +110,9 @@ final class LayerFingerprint {
     }
   }
 
-  private static long computeNextCheckNanos(long startNanos) {
-    return startNanos + (System.nanoTime() - startNanos) * CHECK_INTERVAL_FACTOR;
+  private void scheduleCheck(long startNanos) {
+    checkIntervalNanos = (System.nanoTime() - startNanos) * CHECK_INTERVAL_FACTOR;
+    nextCheckNanos = startNanos + checkIntervalNanos;
   }
 
   /** Returns a sum, which does not depend on the order of the entries. */
@@ -84,12 +121,18 @@ final class LayerFingerprint {
     placeholders.forEach(files -> unfilledDigests.putAll(files.listDigests()));
     AtomicLong hash = new AtomicLong();
     List<Path> paths = directories;
+    fileCount = 0;
     while (!paths.isEmpty()) {
+      fileCount += paths.size();
       Queue<Path> children = new ConcurrentLinkedQueue<>();
       ParallelTasks.runUntilFailure(
           paths,
           LayerWriter.MAX_COPY_THREADS,
           path -> {
+            Optional<LayerWatch> present = watch;
+            if (present.isPresent()) {
+              present.get().addFile(FileStatus.readStatus(path));
+            }
             FileStatus status = FileStatus.readStatus(path);
             hash.addAndGet(
                 Digests.computeId(
