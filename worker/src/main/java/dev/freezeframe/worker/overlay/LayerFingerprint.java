@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,9 @@ final class LayerFingerprint {
   /** A smaller layer is read quickly. */
   static final int MIN_WATCHED_FILE_COUNT = 1000;
 
+  /** A watch does not see a disk that returns other bytes, so it only postpones a check. */
+  private static final Duration MAX_CHECK_AGE = Duration.ofMinutes(10);
+
   private final List<Path> directories;
   private final Supplier<Optional<InodeEvents>> events;
   private final List<Placeholders> placeholders;
@@ -42,6 +46,7 @@ final class LayerFingerprint {
   private final ReentrantLock lock = new ReentrantLock();
 
   private final Set<String> checkedRuns = new HashSet<>();
+  private long lastCheckNanos;
   private long nextCheckNanos;
   private long checkIntervalNanos;
   private int fileCount;
@@ -73,7 +78,9 @@ final class LayerFingerprint {
     try {
       long startNanos = System.nanoTime();
       boolean isNewRun = checkedRuns.add(run);
-      if (isNewRun && watch.filter(present -> !present.mayHaveChanged()).isPresent()) {
+      if (isNewRun
+          && startNanos - lastCheckNanos < MAX_CHECK_AGE.toNanos()
+          && watch.filter(present -> !present.mayHaveChanged()).isPresent()) {
         nextCheckNanos = startNanos + checkIntervalNanos;
       } else if (!isDamaged && (isNewRun || startNanos - nextCheckNanos >= 0)) {
         checkLayer(run, isNewRun);
@@ -111,6 +118,7 @@ final class LayerFingerprint {
   }
 
   private void scheduleCheck(long startNanos) {
+    lastCheckNanos = startNanos;
     checkIntervalNanos = (System.nanoTime() - startNanos) * CHECK_INTERVAL_FACTOR;
     nextCheckNanos = startNanos + checkIntervalNanos;
   }
