@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.store;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.files.BlobFingerprint;
 import dev.freezeframe.files.BlobHasher;
 import dev.freezeframe.files.Chunks;
@@ -25,6 +26,7 @@ public final class PendingFile implements PendingBlob {
   private final FileChannel channel;
   private final SparseFile content;
   private Optional<BlobHasher> hasher = Optional.empty();
+  private volatile ByteString expectedMac = ByteString.EMPTY;
 
   /** No byte before this offset is written again, so the file keeps what was hashed. */
   private long hashedBytes;
@@ -67,7 +69,13 @@ public final class PendingFile implements PendingBlob {
   public synchronized void expectContent(BlobFingerprint expected) {
     if (hasher.isEmpty()) {
       hasher = Optional.of(BlobHasher.createVerifier(expected));
+      expectedMac = expected.mac();
     }
+  }
+
+  /** Returns the MAC by which the content is being verified, which is empty if there is none. */
+  public ByteString getExpectedMac() {
+    return expectedMac;
   }
 
   /** Appends {@code chunk} to the complete prefix. */

@@ -124,7 +124,7 @@ final class BlobReceiver {
       Digest digest = blob.getKey();
       try (PendingFile pending = store.createPendingFile(digest.getSizeBytes())) {
         IncomingBlob incoming = blob.getValue();
-        incoming.startWriting(pending.getFile().path());
+        incoming.startWriting(pending);
         new StripedDownload(client, new StripedFile(pending), incoming::addBytes)
             .downloadBlob(digest, sources);
         pending.installBlob(digest);
@@ -196,7 +196,9 @@ final class BlobReceiver {
     Digest digest = expected.digest();
     try (PendingBlob pending = store.createPendingBlob(digest.getSizeBytes())) {
       pending.expectContent(expected);
-      pending.findFile().ifPresent(incoming::startWriting);
+      if (pending instanceof PendingFile file) {
+        incoming.startWriting(file);
+      }
       stream.receiveChunks(
           digest.getSizeBytes(), pending.andThen(chunk -> incoming.addBytes(chunk.remaining())));
       pending.installBlob(digest);

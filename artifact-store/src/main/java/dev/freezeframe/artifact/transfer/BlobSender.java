@@ -189,7 +189,7 @@ final class BlobSender {
       return false;
     }
     try (FileChannel file = partialFile.get()) {
-      announceContent(ByteString.EMPTY, output);
+      announceContent(incoming.orElseThrow().getMac(), output);
       incoming.orElseThrow().copyAsReceived(file, digest.getSizeBytes(), output);
       return true;
     }

@@ -1,11 +1,12 @@
 package dev.freezeframe.artifact.transfer;
 
+import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.PendingFile;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -19,14 +20,19 @@ final class IncomingBlob {
   /** Also breaks a cycle of workers that were redirected to each other. */
   private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
 
-  private Optional<Path> partialFile = Optional.empty();
+  private Optional<PendingFile> partialFile = Optional.empty();
   private long receivedBytes;
   private boolean ended;
 
   /** Readers can open {@code file} from now on. */
-  synchronized void startWriting(Path file) {
+  synchronized void startWriting(PendingFile file) {
     partialFile = Optional.of(file);
     notifyAll();
+  }
+
+  /** Returns the MAC that the upstream worker has sent, so that no reader needs SHA-256. */
+  synchronized ByteString getMac() {
+    return partialFile.map(PendingFile::getExpectedMac).orElse(ByteString.EMPTY);
   }
 
   /** Extends the prefix of the file that has been written. */
@@ -59,7 +65,7 @@ final class IncomingBlob {
     try {
       return partialFile.isEmpty()
           ? Optional.empty()
-          : Optional.of(FileChannel.open(partialFile.get()));
+          : Optional.of(FileChannel.open(partialFile.get().getFile().path()));
     } catch (NoSuchFileException _) {
       awaitEnd();
       return Optional.empty();

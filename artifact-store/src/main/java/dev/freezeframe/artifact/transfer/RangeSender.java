@@ -1,5 +1,6 @@
 package dev.freezeframe.artifact.transfer;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.artifact.store.BlobStore;
 import dev.freezeframe.files.BlobFrames;
 import dev.freezeframe.files.Chunks;
@@ -43,9 +44,10 @@ final class RangeSender implements Closeable {
       ByteRange range = BlobFrames.readMessage(stream.getInputStream(), ByteRange.parser());
       long availableBytes = progress.awaitMoreThan(StripeSchedule.getEndOffset(range) - 1);
       if (range.getLengthBytes() == 0) {
+        ByteString mac = store.getMac(digest);
         ByteRange.newBuilder()
             .setLengthBytes(availableBytes)
-            .setMac(store.getMac(digest))
+            .setMac(mac.isEmpty() ? progress.getMac() : mac)
             .build()
             .writeDelimitedTo(stream.getOutputStream());
       } else {

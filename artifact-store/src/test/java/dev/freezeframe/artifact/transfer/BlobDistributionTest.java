@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Bundle;
 import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.WorkerAddress;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobDistributionTest extends TransferFixture {
   @Test
@@ -36,6 +40,37 @@ class BlobDistributionTest extends TransferFixture {
             node ->
                 assertThat(node.sentBytes.get() / LARGE_BYTES)
                     .isLessThanOrEqualTo(DistributionTrees.FAN_OUT));
+  }
+
+  /** A worker that needs SHA-256 computes a MAC under a new key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passesTheMacOnWhileItIsStillReceiving(boolean isStriped) throws Exception {
+    Bundle bundle =
+        holder.saveTree(
+            writeFile("file", isStriped ? STRIPED_BYTES : LARGE_BYTES), Optional.empty());
+    Digest digest = bundle.getEntries(0).getFile();
+    var earlierConsumers = Map.of(digest, List.of(peer.address, startNode().address));
+    holder.chunkDelay = Duration.ofMillis(250);
+    Future<Boolean> parentFetch = startBlobFetch(peer, bundle, Map.of());
+    waitUntil(() -> holder.sentBytes.get() > 0);
+
+    Future<Boolean> childFetch = startBlobFetch(consumer, bundle, earlierConsumers);
+    waitUntil(() -> peer.sentBytes.get() >= Digests.CHUNK_BYTES);
+    holder.chunkDelay = Duration.ZERO;
+    parentFetch.get();
+    childFetch.get();
+
+    assertThat(consumer.store.getMac(digest)).isEqualTo(holder.store.getMac(digest));
+  }
+
+  private Future<Boolean> startBlobFetch(
+      StorageNode node, Bundle bundle, Map<Digest, List<WorkerAddress>> earlierConsumers) {
+    return executor.submit(
+        () -> {
+          node.fetchBlobs(bundle, earlierConsumers, holder);
+          return true;
+        });
   }
 
   @Test

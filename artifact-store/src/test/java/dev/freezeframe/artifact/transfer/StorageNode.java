@@ -132,6 +132,14 @@ final class StorageNode implements RpcServer, Closeable {
   boolean fetchBundle(
       Bundle bundle, Map<Digest, List<WorkerAddress>> earlierConsumers, StorageNode... holders)
       throws IOException, InterruptedException {
+    fetchBlobs(bundle, earlierConsumers, holders);
+    return containsBundle(bundle);
+  }
+
+  /** Unlike {@link #fetchBundle}, it does not verify the result, which would renew the MACs. */
+  void fetchBlobs(
+      Bundle bundle, Map<Digest, List<WorkerAddress>> earlierConsumers, StorageNode... holders)
+      throws IOException, InterruptedException {
     try (Reservation reservation = store.createReservation()) {
       fetcher.fetchTrees(
           List.of(
@@ -140,7 +148,6 @@ final class StorageNode implements RpcServer, Closeable {
           earlierConsumers,
           reservation);
     }
-    return containsBundle(bundle);
   }
 
   List<Path> listTemporaryFiles() throws IOException {
