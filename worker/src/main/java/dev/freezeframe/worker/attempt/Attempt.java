@@ -103,6 +103,7 @@ public final class Attempt {
 
   private boolean sandboxCreated;
   private boolean commandStarted;
+  private boolean waitsForFetch;
   private boolean hasExpiredWait;
   private boolean hasClosedBeforeCommit;
 
@@ -323,6 +324,7 @@ public final class Attempt {
     clock.setRunning(
         stage == Stage.EXECUTING
             && commandStarted
+            && !waitsForFetch
             && ((goalExecutes && !freeze.isThawPending()) || isRunningToSafepoint()));
   }
 
@@ -760,6 +762,11 @@ public final class Attempt {
     @Override
     public void onCommandStarted() {
       postEvent(() -> commandStarted = true);
+    }
+
+    @Override
+    public void onFetchWaitChanged(boolean isWaiting) {
+      postEvent(() -> waitsForFetch = isWaiting);
     }
 
     @Override

@@ -140,6 +140,9 @@ public interface TaskExecution {
      */
     void onCommandStarted();
 
+    /** Reports whether a system call waits for a fetch, which the timeout excludes. */
+    default void onFetchWaitChanged(boolean isWaiting) {}
+
     /**
      * Reports that every process is gone, the task's socket is drained, and a success has created
      * all of its declared outputs. Called at most once.

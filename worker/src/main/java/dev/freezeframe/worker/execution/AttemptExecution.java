@@ -157,7 +157,7 @@ final class AttemptExecution implements TaskExecution {
 
   @Override
   public void setCallHeld(boolean held) {
-    steps.getHeldCalls().setHeld(HeldCalls.Reason.PAUSE, held);
+    steps.getHeldCalls().setHeldForPause(held);
   }
 
   @Override
@@ -280,6 +280,7 @@ final class AttemptExecution implements TaskExecution {
               sandbox
                   .flatMap(Sandbox::findDisturbance)
                   .map(disturbance -> Terminations.applyDisturbance(termination, disturbance))
+                  .map(steps.getHeldCalls()::explainDisturbance)
                   .orElse(termination));
         });
   }

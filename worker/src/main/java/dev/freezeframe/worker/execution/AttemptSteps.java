@@ -57,7 +57,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final ExposedDirectory pythonDirectory;
   private final TaskLog log;
   private final InputSpace.Share inputSpace;
-  private final HeldCalls heldCalls = new HeldCalls();
+  private final HeldCalls heldCalls;
   private final ExecGuard execGuard = new ExecGuard();
   private final TaskExecution.Listener listener;
   private final DiskContention diskContention;
@@ -93,6 +93,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     this.endpoint = endpoint;
     this.pythonDirectory = pythonDirectory;
     this.inputSpace = inputSpace;
+    this.heldCalls = new HeldCalls(listener::onFetchWaitChanged, System::nanoTime);
     this.workspace =
         new Workspace(attempt, storage, inputSpace, launcher.getCapabilities(), heldCalls);
     this.log = storage.getLogs().createLog(attempt);

@@ -181,7 +181,7 @@ final class LayerFiller implements MissingFiles {
     }
     long deadlineNanos = System.nanoTime() + FILL_TIMEOUT.toNanos();
     RetryBackoff backoff = new RetryBackoff(attempt, "fetch a file");
-    heldCalls.setHeld(HeldCalls.Reason.FETCH, true);
+    heldCalls.beginFetch();
     try {
       while (true) {
         try {
@@ -198,7 +198,7 @@ final class LayerFiller implements MissingFiles {
       failure = Optional.of(new FillException(e));
       throw failure.orElseThrow();
     } finally {
-      heldCalls.setHeld(HeldCalls.Reason.FETCH, false);
+      heldCalls.endFetch();
     }
   }
 

@@ -10,8 +10,7 @@ import java.util.Optional;
  * waits for has to run on to its safepoints, and so sees the delay. Runs on the event loop.
  */
 final class HeldCallStop {
-  /** A shorter hold stays visible. Most end, or become the stop of a pause, well before. */
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CHECK_INTERVAL = Sandbox.HELD_CALL_STOP_DELAY;
 
   /** One period in which a call is held. */
   private static final class Hold implements StopListener {

@@ -16,6 +16,9 @@ import java.util.function.IntPredicate;
  * once the sandbox has exited.
  */
 public interface Sandbox {
+  /** A shorter hold of a call stays visible. Most end, or become the stop of a pause, before. */
+  Duration HELD_CALL_STOP_DELAY = Duration.ofMillis(100);
+
   /**
    * Calls {@code listener} once the setup has ended and the command has started, or immediately if
    * it already has. It is never called if the sandbox exits before that, and it must not block.

@@ -80,6 +80,21 @@ class AttemptTimeoutTest {
     assertThat(ports.killed).as("killed at the timeout").isTrue();
   }
 
+  @Test
+  void timeoutExcludesTheWaitForAFetch() {
+    startCommand();
+    listeners.getFirst().onFetchWaitChanged(true);
+    advanceTime(attempt, Duration.ZERO);
+
+    advanceTime(attempt, TIMEOUT);
+    assertThat(ports.killed).as("killed during the fetch").isFalse();
+
+    listeners.getFirst().onFetchWaitChanged(false);
+    advanceTime(attempt, Duration.ZERO);
+    advanceTime(attempt, TIMEOUT);
+    assertThat(ports.killed).as("killed at the timeout").isTrue();
+  }
+
   private void startCommand() {
     advanceTime(attempt, Duration.ZERO);
     listeners.getFirst().onCommandStarted();
