@@ -40,3 +40,20 @@ the name of a placeholder nor a link. With that, all of libgit2 on a new cluster
 The wall times, 44 and 69 s against 39 and 66 s, show only the load. Paths outside the roots, such as system headers, are still resolved.
 
 A call that waits is a blocked call, which a freeze accepts as stopped: in one trial a pause took 26 ms while the file's holders were suspended.
+
+## What a review found
+
+| Fault | Fix |
+| --- | --- |
+| The gdb of a backtrace opened the source file of the current frame. If that was a placeholder, every attempt with its layer was discarded after the resume. | `set source open off`. Reproduced by a test first. |
+| The wait for a file counted toward the task's `timeout`, so a slow link could fail a correct test. | The attempt's clock stops for it. Found by reading. |
+| The stop for a fetch disturbs a task with an outside peer. On a large cluster, each rerun would lack the file again. | Such a rerun gets all files before its launch. Found by reading. |
+| A placeholder that damage had extended kept the extra bytes. | The fill truncates it. |
+
+Still true: `exec` fetches every file that the task can see, which in a build larger than one disk fails.
+
+## Watching a kept layer
+
+Each further run made every worker read its layer of sources again: 500 ms for each task of an edit among 60,000 files. A layer of 1,000 files or more now has a fanotify mark on each inode from
+its second run on, and is read again only after an event. The first version postponed the check with each new run, so a series of short runs never read the layer, and fanotify does not see a disk that
+returns other bytes. A check is now at most ten minutes old when a run begins.
