@@ -41,6 +41,7 @@ import dev.freezeframe.cli.run.ValidateCommand;
 import dev.freezeframe.cli.run.WaitCommand;
 import dev.freezeframe.cli.sandbox.BacktraceCommand;
 import dev.freezeframe.cli.sandbox.ExecCommand;
+import dev.freezeframe.cli.sandbox.GdbCommand;
 import dev.freezeframe.cli.sandbox.ReproduceCommand;
 import dev.freezeframe.cli.token.TokenCommand;
 import dev.freezeframe.cli.training.TrainCommand;
@@ -67,6 +68,7 @@ final class Subcommands {
       logs
       backtrace
       exec
+      gdb
       reproduce
       artifacts
       download
@@ -153,6 +155,7 @@ final class Subcommands {
       case "token" -> new TokenCommand();
       case "backtrace" -> new BacktraceCommand();
       case "exec" -> new ExecCommand();
+      case "gdb" -> new GdbCommand();
       case "reproduce" -> new ReproduceCommand();
       default -> throw new IllegalArgumentException("unknown subcommand " + name);
     };

@@ -51,38 +51,13 @@ public final class DebugClient {
    */
   public int runCommand(String run, String task, List<String> arguments, OutputStream output)
       throws IOException {
-    try (RemoteCommand command = startCommand(run, task, arguments)) {
+    try (RemoteCommand command = startProgram(RemoteProgram.forCommand(run, task, arguments))) {
       command.sendInput(InputStream.nullInputStream());
       return command.waitForExit(output, output);
     }
   }
 
-  /** Starts a program, or a shell if {@code arguments} is empty. */
-  public RemoteCommand startCommand(String run, String task, List<String> arguments) {
-    return new RemoteCommand(connection.openDuplex(createExecCall(run, task, arguments)));
-  }
-
-  /**
-   * Like {@link #startCommand}, on a pseudo-terminal whose {@code TERM} is {@code terminalType}.
-   */
-  public RemoteCommand startTerminalCommand(
-      String run,
-      String task,
-      List<String> arguments,
-      String terminalType,
-      int rowCount,
-      int columnCount) {
-    return new RemoteCommand(
-        connection.openDuplex(
-            createExecCall(run, task, arguments)
-                .withQuery("terminal", terminalType)
-                .withQuery("rows", rowCount)
-                .withQuery("columns", columnCount)));
-  }
-
-  private static ApiCall createExecCall(String run, String task, List<String> arguments) {
-    ApiCall call = ApiCall.post("/v1/runs/{run}/exec", run).withQuery("task", task).withoutRetry();
-    arguments.forEach(argument -> call.withQuery("argument", argument));
-    return call;
+  public RemoteCommand startProgram(RemoteProgram program) {
+    return new RemoteCommand(connection.openDuplex(program.getCall()));
   }
 }

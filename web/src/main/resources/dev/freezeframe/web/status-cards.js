@@ -15,6 +15,7 @@ import { createTable } from "./table.js";
 import { renderTerminalText } from "./terminal-text.js";
 
 const LOG_TAIL_LINE_COUNT = 3;
+const GDB_REASON = "released to gdb";
 
 /** @param {RunSession} session */
 export function createStatusCards(session) {
@@ -49,13 +50,13 @@ export function createStatusCards(session) {
 
 /** @param {RunSession} session @param {AbortSignal} signal */
 async function loadStepCard(session, signal) {
-  const { command, task, user } = session.status.last_event;
+  const { command, task, user, reason } = session.status.last_event;
   if (task === null || !["step", "step_end"].includes(command)) {
     return [];
   }
   const position =
     command === "step"
-      ? describeStep(await session.getResource("neighbors", { task, limit: 0 }, signal))
+      ? describeStep(await session.getResource("neighbors", { task, limit: 0 }, signal), reason)
       : describePosition(await session.getResource("inspect", { task }, signal));
   return [
     createCard(
@@ -66,8 +67,11 @@ async function loadStepCard(session, signal) {
   ];
 }
 
-/** @param {TaskNeighbors} neighbors */
-function describeStep({ task: { state, waiting_detail } }) {
+/** @param {TaskNeighbors} neighbors @param {string} reason */
+function describeStep({ task: { state, waiting_detail } }, reason) {
+  if (reason === GDB_REASON) {
+    return `is ${GDB_REASON}, and executes whenever gdb continues it`;
+  }
   return state === "pending"
     ? `has not started${waiting_detail ? `: it is waiting on ${waiting_detail}` : ""}`
     : "is running until its next safepoint or its end";

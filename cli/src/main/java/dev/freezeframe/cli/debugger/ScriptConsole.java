@@ -44,7 +44,7 @@ final class ScriptConsole implements DebuggerConsole {
   @Override
   public void runForeground(ProcessBuilder process) {
     throw CommandException.forInvalidInput(
-        "an interactive shell needs a terminal; in a script use 'shell COMMAND'");
+        "an interactive shell or gdb needs a terminal; in a script use 'shell COMMAND' or 'freezeframe gdb'");
   }
 
   @Override

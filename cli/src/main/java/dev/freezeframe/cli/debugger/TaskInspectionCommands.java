@@ -69,10 +69,9 @@ final class TaskInspectionCommands {
             this::writeReproduction),
         PromptCommand.of("grep", "REGEX", "Search the logs of all tasks.", this::searchLogs),
         PromptCommand.of(
-            "shell, exec",
-            "[COMMAND]",
-            "Run a command or a shell in its sandbox.",
-            this::runShell));
+            "shell, exec", "[COMMAND]", "Run a command or a shell in its sandbox.", this::runShell),
+        PromptCommand.of(
+            "gdb", "[--pid PID] [-- ARGUMENT...]", "Release it to gdb.", this::runGdb));
   }
 
   private PromptCommand createQuery(
@@ -148,6 +147,23 @@ final class TaskInspectionCommands {
     } else {
       debugger.printLines(inspector.runShellCommand(task, arguments.text()));
     }
+  }
+
+  private void runGdb(PromptArguments arguments) throws IOException, InterruptedException {
+    ProcessBuilder process =
+        LauncherScript.createProcessBuilder(
+            "gdb",
+            "--config=" + debugger.getConfigFile(),
+            "--epoch=" + debugger.getSession().getSeenEpoch());
+    List<String> words = arguments.requireWords(0, Integer.MAX_VALUE);
+    int separatorIndex = words.contains("--") ? words.indexOf("--") : words.size();
+    process.command().addAll(words.subList(0, separatorIndex));
+    process
+        .command()
+        .addAll(List.of("--", debugger.getRun(), debugger.resolveTask(Optional.empty())));
+    words.stream().skip(separatorIndex + 1L).forEach(process.command()::add);
+    console.runForeground(process);
+    debugger.getSession().markSeen(debugger.getClient().getStatus(debugger.getRun()));
   }
 
   /** A process of its own leaves no thread behind that would read the next command's input. */

@@ -1,32 +1,22 @@
 package dev.freezeframe.cli.sandbox;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.freezeframe.cli.command.CommandException;
 import dev.freezeframe.cli.command.ExitCode;
-import dev.freezeframe.cli.command.TaskScopedCommand;
-import dev.freezeframe.cli.output.EscapingOutputStream;
 import dev.freezeframe.cli.output.Output;
-import dev.freezeframe.cli.output.StandardStream;
-import dev.freezeframe.client.DebugClient;
 import dev.freezeframe.client.FreezeframeClient;
-import dev.freezeframe.client.RemoteCommand;
+import dev.freezeframe.client.RemoteProgram;
 import dev.freezeframe.client.session.TaskInspector;
 import dev.freezeframe.client.storage.TestLauncher;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jline.terminal.Attributes;
-import org.jline.terminal.Terminal;
-import org.jline.terminal.TerminalBuilder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code exec} command, whose exit code is that of the program. */
 @Command(description = "Run a program or a shell in a task's sandbox.")
-public final class ExecCommand extends TaskScopedCommand {
+public final class ExecCommand extends RemoteProgramCommand {
   @Parameters(
       index = "2..*",
       paramLabel = "COMMAND",
@@ -34,21 +24,13 @@ public final class ExecCommand extends TaskScopedCommand {
   List<String> arguments = new ArrayList<>();
 
   @Option(
-      names = "--no-terminal",
-      description = "Use pipes even if standard input and output are a terminal.")
-  boolean terminalDisabled;
-
-  @Option(
       names = "--test",
       description =
           "Run the program of a CTest or Meson test with its own arguments, environment and directory, after COMMAND if there is one.")
   boolean runsTest;
 
-  private record ExecResult(int exitCode, String stdout, String stderr) {}
-
   @Override
   protected ExitCode executeCommand(FreezeframeClient client, Output output) throws IOException {
-    var debugClient = new DebugClient(client.getConnection());
     if (runsTest) {
       arguments =
           TestLauncher.findLauncher(
@@ -59,86 +41,6 @@ public final class ExecCommand extends TaskScopedCommand {
                           "--test needs the task of one CTest or Meson test, not " + task))
               .listCommandWords(arguments);
     }
-    if (!terminalDisabled
-        && !output.isJson()
-        && StandardStream.INPUT.isTerminal()
-        && StandardStream.OUTPUT.isTerminal()) {
-      return new ExitCode(runOnTerminal(debugClient, output));
-    }
-    try (RemoteCommand command = debugClient.startCommand(run, task, arguments)) {
-      forwardStandardInput(command, output);
-      return new ExitCode(
-          output.isJson() ? printAsJson(command, output) : copyOutput(command, output));
-    }
-  }
-
-  private static int copyOutput(RemoteCommand command, Output output) throws IOException {
-    try (var escapedOutput =
-            new EscapingOutputStream(output.getStandardOutput(), StandardStream.OUTPUT);
-        var escapedError =
-            new EscapingOutputStream(output.getStandardError(), StandardStream.ERROR)) {
-      return command.waitForExit(
-          StandardStream.OUTPUT.isTerminal() ? escapedOutput : output.getCheckedStandardOutput(),
-          StandardStream.ERROR.isTerminal() ? escapedError : output.getStandardError());
-    }
-  }
-
-  private int runOnTerminal(DebugClient debugClient, Output output) throws IOException {
-    // Closing the terminal restores its attributes. With the type "dumb" it would have no raw mode.
-    try (Terminal terminal =
-            TerminalBuilder.builder().system(true).type("ansi").graphemeCluster(false).build();
-        RemoteCommand command =
-            debugClient.startTerminalCommand(
-                run,
-                task,
-                arguments,
-                System.getenv().getOrDefault("TERM", Terminal.TYPE_DUMB),
-                terminal.getSize().getRows(),
-                terminal.getSize().getColumns())) {
-      disableLocalLineDiscipline(terminal);
-      terminal.handle(
-          Terminal.Signal.WINCH,
-          _ ->
-              command.resizeTerminal(
-                  terminal.getSize().getRows(), terminal.getSize().getColumns()));
-      forwardStandardInput(command, output);
-      return command.waitForExit(output.getCheckedStandardOutput(), output.getStandardError());
-    }
-  }
-
-  /** Leaves echo, line editing, Ctrl-C and newline translation to the remote terminal. */
-  private static void disableLocalLineDiscipline(Terminal terminal) {
-    terminal.enterRawMode();
-    Attributes attributes = terminal.getAttributes();
-    attributes.setLocalFlag(Attributes.LocalFlag.ISIG, false);
-    attributes.setOutputFlag(Attributes.OutputFlag.OPOST, false);
-    attributes.setControlChar(Attributes.ControlChar.VMIN, 1);
-    attributes.setControlChar(Attributes.ControlChar.VTIME, 0);
-    terminal.setAttributes(attributes);
-  }
-
-  private static void forwardStandardInput(RemoteCommand command, Output output) {
-    Thread.ofPlatform()
-        .name("exec-input")
-        .daemon()
-        .start(
-            () -> {
-              try {
-                command.sendInput(System.in);
-              } catch (IOException e) {
-                output.printProgress("cannot read standard input: " + e.getMessage());
-                command.close();
-              }
-            });
-  }
-
-  private static int printAsJson(RemoteCommand command, Output output) throws IOException {
-    var standardOutput = new ByteArrayOutputStream();
-    var standardError = new ByteArrayOutputStream();
-    int exitCode = command.waitForExit(standardOutput, standardError);
-    output.printResult(
-        new ExecResult(exitCode, standardOutput.toString(UTF_8), standardError.toString(UTF_8)),
-        List::of);
-    return exitCode;
+    return runProgram(client, RemoteProgram.forCommand(run, task, arguments), output);
   }
 }

@@ -90,6 +90,10 @@ public final class DebugSession implements AutoCloseable {
     return run;
   }
 
+  public synchronized long getSeenEpoch() {
+    return seenEpoch;
+  }
+
   public synchronized RunStatus getLatestStatus() {
     return latestStatus;
   }

@@ -27,6 +27,9 @@ public final class StatusText {
     if (status.pausedBy() != null) {
       lines.add(formatPause(status));
     }
+    if (status.state() == RunState.STEPPING && !status.lastEvent().reason().isEmpty()) {
+      lines.add(formatEvent(status.lastEvent()));
+    }
     lines.addAll(
         Lines.formatSection("Not frozen", status.missingTasks(), StatusText::formatMissingTask));
     lines.addAll(formatFreezeLimits(status));

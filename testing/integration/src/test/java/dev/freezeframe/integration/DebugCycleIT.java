@@ -2,7 +2,6 @@ package dev.freezeframe.integration;
 
 import static dev.freezeframe.fixture.JsonRows.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TaskProbe;
@@ -42,15 +41,7 @@ class DebugCycleIT {
   @ParameterizedTest
   @ValueSource(strings = {"auto", "none"})
   void asAnOrdinaryUser(String sandboxMode) throws Exception {
-    assumeTrue(System.getProperty("user.name").equals("root"), "all tests run as an ordinary user");
-    Path launcher = CommandRunner.findRepositoryRoot().resolve("freezeframe");
-    assumeTrue(
-        CommandRunner.forProgram("runuser", "--user", "nobody", "--", "test", "-x", launcher)
-                .run()
-                .exitCode()
-            == 0,
-        "the user nobody cannot read this checkout");
-
+    OrdinaryUser.assumeAvailable();
     runDebugCycle(createCluster("--sandbox", sandboxMode).runAsUser("nobody"));
   }
 

@@ -84,6 +84,7 @@ public final class Attempt {
   private final FreezeControl freeze;
   private final BreakpointHold breakpoints;
   private final ReplacedSourceHold replacedSources;
+  private final DebuggerControl debugger = new DebuggerControl();
   private final ExecutionClock clock;
   private final PhaseClock phases;
   private final Deque<SafepointCall> safepointCalls = new ArrayDeque<>();
@@ -298,6 +299,7 @@ public final class Attempt {
     if (stage == Stage.EXECUTING && replacedSources.hasAccessedSource() && isSelected()) {
       ports.execution().killProcesses();
     }
+    updateDebugger();
     held = !mayAdvance();
     if (!held) {
       advanceStage();
@@ -312,7 +314,19 @@ public final class Attempt {
     }
     freeze.reconcileDesiredState(goal, getProcesses());
     goalExecutes = goal instanceof FreezeControl.Execute;
+    if (goalExecutes && !freeze.isThawPending()) {
+      debugger.reportThaw();
+    }
     updateClock();
+  }
+
+  private void updateDebugger() {
+    debugger.updateState(getEpoch(), isStepping() && isSelected() && context.hasLease());
+    if (debugger.isOpen()) {
+      freeze.forgetConfirmation();
+    } else if (debugger.hasEndedStep() && !isCurrentEpoch(endedStepEpoch)) {
+      endStep();
+    }
   }
 
   private void onFreezeProgress() {
@@ -378,6 +392,7 @@ public final class Attempt {
         && context.hasLease()
         && !breakpoints.isHeld()
         && !(stage == Stage.EXECUTING && replacedSources.isHeld())
+        && !debugger.forbidsExecution()
         && !isCurrentEpoch(endedStepEpoch);
   }
 
@@ -405,6 +420,9 @@ public final class Attempt {
 
   private FreezeControl.Goal chooseGoal() {
     RunDirective directive = context.getDirective();
+    if (debugger.forbidsExecution()) {
+      return new FreezeControl.Hold(/* mayExecute= */ false);
+    }
     if (directive.getMode() == RunDirective.Mode.PAUSED) {
       return new FreezeControl.Freeze(getEpoch(), context.hasLease() && !assignment.getSuspended());
     }
@@ -509,6 +527,9 @@ public final class Attempt {
   }
 
   private void enforceTimeout() {
+    if (debugger.isOpen()) {
+      return;
+    }
     if (findTimeUntilTestTimeout().filter(remaining -> !remaining.isPositive()).isPresent()) {
       evaluateBreakpoints(Location.Kind.TIMEOUT);
     }
@@ -636,7 +657,7 @@ public final class Attempt {
   }
 
   private void endStep() {
-    if (isStepping() && isSelected()) {
+    if (isStepping() && isSelected() && !debugger.isOpen()) {
       endedStepEpoch = Optional.of(getEpoch());
       reportStepEnd();
     }
@@ -724,6 +745,9 @@ public final class Attempt {
           .log("{} -> {}: {}", stage, next, reason);
     }
     stage = next;
+    if (next != Stage.EXECUTING) {
+      debugger.revokeStep();
+    }
   }
 
   private void postTransition(Stage from, Stage to) {
@@ -809,6 +833,17 @@ public final class Attempt {
     @Override
     public void onBlockedCallsChanged() {
       postEvent(() -> freeze.onBlockedCallsChanged());
+    }
+
+    @Override
+    public void onDebuggerRequested(DebuggerStep step) {
+      postEvent(
+          () ->
+              debugger.registerStep(
+                  step,
+                  getEpoch(),
+                  stage == Stage.EXECUTING && freeze.isAcknowledged(),
+                  () -> postEvent(() -> {})));
     }
 
     @Override

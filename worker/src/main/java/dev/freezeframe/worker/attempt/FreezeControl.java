@@ -269,6 +269,11 @@ final class FreezeControl {
     }
   }
 
+  /** A debugger can continue a process, so the next freeze has to ask the kernel again. */
+  void forgetConfirmation() {
+    isStopConfirmed = false;
+  }
+
   /** The task has moved past its cut, so it stays missing for the rest of the epoch. */
   void onContinuedExternally() {
     isStopConfirmed = false;

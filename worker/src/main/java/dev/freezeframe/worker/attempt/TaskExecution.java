@@ -161,6 +161,9 @@ public interface TaskExecution {
     /** Reports a change of {@link TaskExecution#describeBlockedCalls}. */
     void onBlockedCallsChanged();
 
+    /** Registers {@code step}, or revokes it unless the attempt is frozen in mid-execution. */
+    void onDebuggerRequested(DebuggerStep step);
+
     /** Reports that something other than the worker continued a stopped process. */
     void onContinuedExternally();
   }

@@ -4,29 +4,38 @@ import static java.util.Objects.requireNonNull;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptStacks;
+import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.ExecRequest;
 import dev.freezeframe.transport.rpc.DebugMethods;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcServer;
 import dev.freezeframe.transport.rpc.RpcStream;
+import dev.freezeframe.worker.attempt.DebuggerStep;
 import dev.freezeframe.worker.debug.StackCollector.Detail;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Serves {@link DebugMethods}. */
 public final class DebugService {
   private static final int MAX_OPERATION_COUNT = 32;
 
+  /** Shorter than the silence after which the leader ends a session. */
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+
   private final Function<AttemptId, Optional<Sandbox>> sandboxFinder;
   private final ExecListener execListener;
   private final Function<AttemptId, Runnable> sandboxHolder;
+  private final BiConsumer<AttemptId, DebuggerStep> stepRegistrar;
   private final Semaphore operationPermits = new Semaphore(MAX_OPERATION_COUNT);
 
   /** Prepares the sandbox of an attempt for a command of {@code exec}. */
@@ -42,7 +51,9 @@ public final class DebugService {
   public DebugService(
       Function<AttemptId, Optional<Sandbox>> sandboxFinder,
       ExecListener execListener,
-      Function<AttemptId, Runnable> sandboxHolder) {
+      Function<AttemptId, Runnable> sandboxHolder,
+      BiConsumer<AttemptId, DebuggerStep> stepRegistrar) {
+    this.stepRegistrar = stepRegistrar;
     this.sandboxHolder = sandboxHolder;
     this.execListener = execListener;
     this.sandboxFinder = sandboxFinder;
@@ -93,11 +104,37 @@ public final class DebugService {
           () -> {
             try (var session =
                 new ExecSession(request, stream.getInputStream(), stream.getOutputStream())) {
-              return session.runCommand(sandbox);
+              return request.hasGdb()
+                  ? runGdb(request, sandbox, session, stream.getOutputStream())
+                  : session.runCommand(sandbox);
             }
           });
     } finally {
       recordEnd.run();
+    }
+  }
+
+  /** The first frame makes the leader commit the step, so every check precedes it. */
+  private int runGdb(ExecRequest request, Sandbox sandbox, ExecSession session, OutputStream output)
+      throws IOException, InterruptedException {
+    var process = DebuggedProcess.selectProcess(sandbox, request.getGdb().getPid());
+    sandbox.waitForBlockedCalls(ExecSession.BLOCKED_CALL_TIMEOUT);
+    GdbProgram.checkInstallation(sandbox);
+    var step = new DebuggerStep(new Epoch(request.getGdb().getStepEpoch()));
+    try {
+      stepRegistrar.accept(request.getAttempt(), step);
+      if (!step.waitForRegistration(STEP_TIMEOUT)) {
+        throw new IOException("the task is not frozen in mid-execution");
+      }
+      ExecSession.KEEPALIVE.writeTo(output);
+      if (!step.waitForBeginning(STEP_TIMEOUT)) {
+        throw new IOException("the step for gdb has not begun");
+      }
+      try (var program = new GdbProgram(sandbox, step, process, request.getArgumentsList())) {
+        return session.runProgram(program);
+      }
+    } finally {
+      step.close();
     }
   }
 

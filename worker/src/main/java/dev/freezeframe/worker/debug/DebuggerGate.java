@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,14 +37,24 @@ final class DebuggerGate implements SystemCallHandler, Closeable {
   /** The thread {@code debuggerThreadId} has made the last request. */
   private record Permission(Closeable release, int debuggerThreadId) {}
 
+  /** Leaves processes to a debugger until the result is closed. */
+  interface Handover {
+    Closeable releaseProcesses(IntPredicate pidFilter) throws IOException;
+  }
+
   private final Sandbox sandbox;
+  private final Handover handover;
+  private final IntPredicate unfilteredPids;
   private final ProcessTable table = new ProcessTable();
   private final Map<Integer, Permission> permissionByPid = new HashMap<>();
   private Optional<Closeable> permissionForAll = Optional.empty();
   private boolean closed;
 
-  DebuggerGate(Sandbox sandbox) {
+  /** {@code unfilteredPids} are left to the command from its start if the filter is refused. */
+  DebuggerGate(Sandbox sandbox, Handover handover, IntPredicate unfilteredPids) {
     this.sandbox = sandbox;
+    this.handover = handover;
+    this.unfilteredPids = unfilteredPids;
   }
 
   @Override
@@ -67,7 +78,12 @@ final class DebuggerGate implements SystemCallHandler, Closeable {
   /** Without the filter a debugger can attach at any time, to any process. */
   @Override
   public synchronized void handleRefusal() throws IOException {
-    permissionForAll = Optional.of(sandbox.permitDebuggers(_ -> true));
+    permissionForAll = Optional.of(handover.releaseProcesses(unfilteredPids));
+  }
+
+  /** Lists the processes to which a debugger has asked to attach, and not yet detached from. */
+  synchronized List<Integer> listPids() {
+    return List.copyOf(permissionByPid.keySet());
   }
 
   @Override
@@ -95,7 +111,7 @@ final class DebuggerGate implements SystemCallHandler, Closeable {
       Permission previous = permissionByPid.get(pid);
       Closeable release =
           previous == null
-              ? sandbox.permitDebuggers(candidate -> candidate == pid)
+              ? handover.releaseProcesses(candidate -> candidate == pid)
               : previous.release();
       permissionByPid.put(pid, new Permission(release, debuggerThreadId));
       if (previous == null) {

@@ -22,16 +22,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /** Connects a command in a sandbox to a stream of {@link ExecFrame}s in each direction. */
 final class ExecSession implements AutoCloseable {
-  private static final String SHELL = "\"$(command -v bash || echo /bin/sh)\"";
-
-  private static final ExecFrame KEEPALIVE = ExecFrame.ofBytes(ExecFrame.Type.OUTPUT, new byte[0]);
+  static final ExecFrame KEEPALIVE = ExecFrame.ofBytes(ExecFrame.Type.OUTPUT, new byte[0]);
 
   /** Shorter than the time for which a client waits for the first frame. */
-  private static final Duration BLOCKED_CALL_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration BLOCKED_CALL_TIMEOUT = Duration.ofSeconds(20);
 
   private final ExecRequest request;
   private final InputStream clientInput;
@@ -70,24 +67,29 @@ final class ExecSession implements AutoCloseable {
   /** Runs the command until it exits or the client disconnects, and returns its exit code. */
   int runCommand(Sandbox sandbox) throws IOException, InterruptedException {
     sandbox.waitForBlockedCalls(BLOCKED_CALL_TIMEOUT);
+    try (var program = new ExecProgram(sandbox, request.getArgumentsList())) {
+      return runProgram(program);
+    }
+  }
+
+  /** Like {@link #runCommand}, for any {@code program}. */
+  int runProgram(SessionProgram program) throws IOException, InterruptedException {
     Descriptor.Pipe outputPipe = requireNonNull(outputPipes.get(ExecFrame.Type.OUTPUT));
     var streams =
         new StandardStreams(
             inputPipe.readEnd(),
             outputPipe.writeEnd(),
             outputPipes.getOrDefault(ExecFrame.Type.ERROR, outputPipe).writeEnd());
-    try (var gate = new DebuggerGate(sandbox);
-        var _ = DebuggerStopMonitor.startMonitor(sandbox);
-        AttachedCommand command =
-            sandbox.attachCommand(buildShellCommand(), streams, Optional.of(gate))) {
+    try (AttachedCommand command = program.startCommand(streams, formatLaunchPrefix())) {
+      Runnable abort = () -> program.abortCommand(command);
       List.of(streams.input(), streams.output(), streams.error()).forEach(Descriptor::close);
       KEEPALIVE.writeTo(clientOutput);
-      startTransfer(command, this::copyInput);
+      startTransfer(abort, this::copyInput);
       List<Thread> outputThreads = new ArrayList<>();
       outputPipes.forEach(
           (type, pipe) ->
-              outputThreads.add(startTransfer(command, () -> copyOutput(pipe.readEnd(), type))));
-      outputThreads.add(startTransfer(command, this::sendKeepalives));
+              outputThreads.add(startTransfer(abort, () -> copyOutput(pipe.readEnd(), type))));
+      outputThreads.add(startTransfer(abort, this::sendKeepalives));
       int exitCode;
       try {
         exitCode = command.waitForExit(DebugMethods.EXEC_TIMEOUT).getExitCode();
@@ -102,22 +104,15 @@ final class ExecSession implements AutoCloseable {
     }
   }
 
-  private String buildShellCommand() {
-    String program =
-        request.getArgumentsList().isEmpty()
-            ? SHELL
-            : request.getArgumentsList().stream()
-                .map(ShellQuoting::quoteWord)
-                .collect(Collectors.joining(" "));
+  private String formatLaunchPrefix() {
     return terminal.isPresent()
         ? "export TERM="
             + ShellQuoting.quoteWord(request.getTerminal().getType())
             + "; exec \"$(command -pv setsid)\" --ctty "
-            + program
-        : "exec " + program;
+        : "exec ";
   }
 
-  private static Thread startTransfer(AttachedCommand command, Transfer transfer) {
+  private static Thread startTransfer(Runnable abort, Transfer transfer) {
     return Thread.ofPlatform()
         .name("exec-transfer")
         .daemon()
@@ -127,7 +122,7 @@ final class ExecSession implements AutoCloseable {
                 transfer.copyBytes();
               } catch (IOException | InterruptedException e) {
                 // The client has disconnected or sent an invalid frame.
-                command.kill();
+                abort.run();
               }
             });
   }

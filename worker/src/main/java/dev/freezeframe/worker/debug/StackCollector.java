@@ -30,7 +30,7 @@ final class StackCollector {
   /** Also the longest time for which a backtrace can delay a thaw. */
   private static final Duration TOOL_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final int COMMAND_NOT_FOUND = 127;
+  static final int COMMAND_NOT_FOUND = 127;
 
   /** Many tasks wait in the same calls, and a fingerprint is much faster than a tool. */
   private static final Cache<HashCode, List<String>> FRAMES_BY_FINGERPRINT =

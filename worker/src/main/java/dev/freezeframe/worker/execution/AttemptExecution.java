@@ -2,6 +2,7 @@ package dev.freezeframe.worker.execution;
 
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Termination;
+import dev.freezeframe.worker.attempt.DebuggerStep;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxExit;
@@ -46,6 +47,10 @@ final class AttemptExecution implements TaskExecution {
     this.steps = steps;
     this.listener = listener;
     this.onDestroyed = onDestroyed;
+  }
+
+  void requestDebugger(DebuggerStep step) {
+    listener.onDebuggerRequested(step);
   }
 
   Optional<Sandbox> findSandbox() {

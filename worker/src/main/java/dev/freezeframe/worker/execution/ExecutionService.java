@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import dev.freezeframe.artifact.store.StoreSpace;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.worker.attempt.AttemptPorts;
+import dev.freezeframe.worker.attempt.DebuggerStep;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskExecution;
 import dev.freezeframe.worker.channel.AttemptEndpoint;
@@ -113,6 +114,12 @@ public final class ExecutionService implements AttemptPorts.Factory {
         .orElseThrow(() -> new IOException("the task's sandbox has just been deleted"))
         .recordExec();
     return () -> {};
+  }
+
+  /** Passes {@code step} to {@code attempt}, or revokes it if that has been destroyed. */
+  public void requestDebugger(AttemptId attempt, DebuggerStep step) {
+    Optional.ofNullable(executions.get(attempt))
+        .ifPresentOrElse(entry -> entry.execution().requestDebugger(step), step::revoke);
   }
 
   /** Keeps the sandbox of {@code attempt}, should it fail or have failed, until the result runs. */

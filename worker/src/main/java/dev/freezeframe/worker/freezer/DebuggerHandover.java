@@ -56,9 +56,13 @@ final class DebuggerHandover {
     return debuggers.findAccess(process.pid) != Access.NONE;
   }
 
-  /** Threads look runnable while the worker's debugger attaches, but execute no user code. */
-  boolean isBeingRead(TrackedProcess process) {
-    return debuggers.findAccess(process.pid) == Access.READ;
+  /** Threads look runnable while such a debugger attaches, but execute no user code. */
+  boolean isKeptStopped(TrackedProcess process) {
+    return isBeingStepped(process) || debuggers.findAccess(process.pid) == Access.READ;
+  }
+
+  boolean isBeingStepped(TrackedProcess process) {
+    return debuggers.findAccess(process.pid) == Access.STEP;
   }
 
   /** Must precede the worker's own attachment, which also schedules {@code thread}. */
@@ -142,7 +146,9 @@ final class DebuggerHandover {
     handoverListener.prepareHandover(process.pid);
     process.getThreads().forEach(thread -> thread.tracee.ifPresent(tracees::pollEvent));
     List<TrackedThread> held = process.getThreads().stream().filter(TrackedThread::isHeld).toList();
-    held.forEach(thread -> fallback.sendStop(process, thread));
+    // A debugger's stop ends when that debugger detaches or dies.
+    (access == Access.STEP ? process.getThreads() : held)
+        .forEach(thread -> fallback.sendStop(process, thread));
     held.forEach(thread -> tracees.leaveToDebugger(thread.tracee.orElseThrow()));
     waitForSignalStops();
     if (access == Access.CONTINUE) {

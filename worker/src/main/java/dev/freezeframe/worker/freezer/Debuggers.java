@@ -3,6 +3,7 @@ package dev.freezeframe.worker.freezer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /** The debuggers that may attach to the processes of one task. */
 final class Debuggers {
@@ -11,12 +12,14 @@ final class Debuggers {
     NONE,
     /** The debugger is the user's. */
     CONTINUE,
+    /** The debugger is the user's, has stopped the process, and continues it only after a thaw. */
+    STEP,
     /** The debugger is the worker's own, which only reads. */
     READ
   }
 
   /** A debugger that has {@code access} to the processes that match {@code pidFilter}. */
-  record Debugger(IntPredicate pidFilter, Access access) {}
+  record Debugger(IntPredicate pidFilter, Supplier<Access> access) {}
 
   private final List<Debugger> debuggers = new ArrayList<>();
 
@@ -32,8 +35,9 @@ final class Debuggers {
   Access findAccess(int pid) {
     Access access = Access.NONE;
     for (Debugger debugger : debuggers) {
-      if (debugger.access().compareTo(access) > 0 && debugger.pidFilter().test(pid)) {
-        access = debugger.access();
+      Access granted = debugger.access().get();
+      if (granted.compareTo(access) > 0 && debugger.pidFilter().test(pid)) {
+        access = granted;
       }
     }
     return access;

@@ -214,7 +214,7 @@ final class Stop {
     if (isBlockedInTranslation(thread, status)) {
       return true;
     }
-    if (handover.isBeingRead(process)) {
+    if (handover.isKeptStopped(process)) {
       return true;
     }
     continuedThreadFound |=
@@ -432,8 +432,13 @@ final class Stop {
   StoppedTask describeTask(boolean confirmed) throws IOException {
     List<Integer> pids = new ArrayList<>();
     List<TaskThread> untracedThreads = new ArrayList<>();
+    List<Integer> steppedPids = new ArrayList<>();
     for (TrackedProcess process : tree.getProcesses()) {
       pids.add(process.pid);
+      if (handover.isBeingStepped(process)) {
+        steppedPids.add(process.pid);
+        continue;
+      }
       for (TrackedThread thread : process.getThreads()) {
         if (thread.isUntraced()
             && fallback.hasAffected(process)
@@ -446,7 +451,8 @@ final class Stop {
       // Nothing depends on the cgroup any more, in which a held thread could execute no call.
       fallback.thawCgroup();
     }
-    return new StoppedTask(tracees, pids, confirmed, untracedThreads, fallback.hasSignaled());
+    return new StoppedTask(
+        tracees, pids, confirmed, untracedThreads, steppedPids, fallback.hasSignaled());
   }
 
   /** Returns the processes that the thaw continues with SIGCONT, parents first. */

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -270,7 +271,7 @@ public final class TaskFreezer implements Closeable {
    * closed, which must precede the thaw. Blocks.
    */
   public Closeable permitTracing(int pid) throws IOException {
-    var debugger = new Debugger(candidate -> candidate == pid, Access.READ);
+    var debugger = new Debugger(candidate -> candidate == pid, () -> Access.READ);
     Optional<String> obstacle =
         waitForStep(Optional.of("the process has exited"), () -> tryAddReader(pid, debugger));
     if (obstacle.isPresent()) {
@@ -302,10 +303,12 @@ public final class TaskFreezer implements Closeable {
 
   /**
    * Until the result is closed, only SIGSTOP stops the processes that match {@code pidFilter}, so
-   * that a user's debugger can attach. Blocks.
+   * that a user's debugger can attach. They count as stopped while {@code isStopped} holds. Blocks.
    */
-  public Closeable releaseProcesses(IntPredicate pidFilter) throws IOException {
-    var debugger = new Debugger(pidFilter, Access.CONTINUE);
+  public Closeable releaseProcesses(IntPredicate pidFilter, BooleanSupplier isStopped)
+      throws IOException {
+    var debugger =
+        new Debugger(pidFilter, () -> isStopped.getAsBoolean() ? Access.STEP : Access.CONTINUE);
     Closeable permission = () -> waitForStep(false, () -> removeDebugger(debugger));
     try {
       waitForStep(

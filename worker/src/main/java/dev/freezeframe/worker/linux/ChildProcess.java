@@ -50,6 +50,10 @@ public final class ChildProcess {
     Signal.KILL.sendToProcess(pidDescriptor);
   }
 
+  public synchronized void terminate() {
+    Signal.TERMINATE.sendToProcess(pidDescriptor);
+  }
+
   /** Sends SIGKILL to the process group that this unreaped process leads. */
   public void killProcessGroup() {
     Signal.KILL.sendToGroup(pid);

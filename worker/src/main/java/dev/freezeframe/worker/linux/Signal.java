@@ -7,6 +7,7 @@ package dev.freezeframe.worker.linux;
 public enum Signal {
   KILL(9),
   PIPE(13),
+  TERMINATE(15),
   CHILD(17),
   CONTINUE(18),
   STOP(19),

@@ -96,7 +96,11 @@ public final class WorkerNode implements AutoCloseable {
         .registerMethods(transport.getRpcServer());
     usage = UsageService.start(dataDirectory, transport.getRpcServer());
     new ToolchainGuard(storage).registerMethods(transport.getRpcServer());
-    new DebugService(execution::findSandbox, execution::recordExec, execution::holdSandbox)
+    new DebugService(
+            execution::findSandbox,
+            execution::recordExec,
+            execution::holdSandbox,
+            execution::requestDebugger)
         .registerMethods(transport.getRpcServer());
   }
 

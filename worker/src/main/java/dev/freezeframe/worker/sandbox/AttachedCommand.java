@@ -33,9 +33,22 @@ public final class AttachedCommand implements Closeable {
     return statuses.getFirst();
   }
 
-  /** Makes {@link #waitForExit} return. Other threads may call only this and {@link #isClosed}. */
+  /**
+   * Makes {@link #waitForExit} return. Other threads may call only this, {@link #terminate} and
+   * {@link #isClosed}.
+   */
   public void kill() {
     processes.listProcesses().forEach(ChildProcess::kill);
+  }
+
+  /** Asks the command to exit. */
+  public void terminate() {
+    processes.main().terminate();
+  }
+
+  /** Must follow {@link #close}. */
+  public boolean wasKilledBySignal() {
+    return statuses.getFirst().isSignaled();
   }
 
   int getPid() {

@@ -302,7 +302,13 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public Closeable permitDebuggers(IntPredicate pidFilter) throws IOException {
-    Closeable permission = freezer.releaseProcesses(pidFilter);
+    return permitSteppingDebugger(pidFilter, /* isStopped= */ () -> false);
+  }
+
+  @Override
+  public Closeable permitSteppingDebugger(IntPredicate pidFilter, BooleanSupplier isStopped)
+      throws IOException {
+    Closeable permission = freezer.releaseProcesses(pidFilter, isStopped);
     discards.changeDebuggerCount(1);
     return () -> {
       try (permission) {

@@ -154,4 +154,12 @@ public interface Sandbox {
    * it. This blocks.
    */
   Closeable permitDebuggers(IntPredicate pidFilter) throws IOException;
+
+  /**
+   * Like {@link #permitDebuggers}, for a debugger that continues its processes only after a thaw.
+   * They count as stopped while {@code isStopped} holds, so the caller may report no such stop as a
+   * freeze.
+   */
+  Closeable permitSteppingDebugger(IntPredicate pidFilter, BooleanSupplier isStopped)
+      throws IOException;
 }

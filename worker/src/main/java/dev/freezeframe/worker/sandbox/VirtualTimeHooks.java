@@ -188,6 +188,7 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   /** The filter of virtual time tells whether a debugger of the task notices a completion. */
   @Override
   public void beforeThaw(StoppedTask task) {
+    time.setSteppedProcesses(task.steppedPids());
     time.examineWaits(listProcesses(task));
     if (time.needsSuspension()
         || task.tracees().listTracees().stream().anyMatch(Tracee::hasShortenedCall)) {

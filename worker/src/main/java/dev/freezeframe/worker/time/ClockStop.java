@@ -42,6 +42,10 @@ final class ClockStop {
     return suspension.filter(found -> found.hasProcess(pid)).isPresent();
   }
 
+  void forgetHandover(int threadId) {
+    registersByThreadId.remove(threadId);
+  }
+
   void recordHandover(int threadId) throws IOException {
     registersByThreadId.putIfAbsent(threadId, readRegisters(threadId));
   }

@@ -63,6 +63,11 @@ final class Suspension implements AutoCloseable {
     return targetsByPid.containsKey(pid);
   }
 
+  /** Leaves a process as it is when the stop ends, and returns whether it has a disarmed timer. */
+  boolean removeProcess(int pid) {
+    return targetsByPid.remove(pid) != null && processes.hasTimers(pid);
+  }
+
   boolean hasThread(int threadId) {
     return threadIds.contains(threadId);
   }

@@ -112,6 +112,10 @@ final class TaskProcesses {
     return timersByPid.values().stream().anyMatch(ProcessTimers::hasSuspendedTimer);
   }
 
+  boolean hasTimers(int pid) {
+    return timersByPid.containsKey(pid) && timersByPid.get(pid).hasSuspendedTimer();
+  }
+
   void retainProcesses(Set<Integer> pids) {
     timersByPid.keySet().retainAll(pids);
   }

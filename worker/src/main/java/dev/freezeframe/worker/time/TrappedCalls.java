@@ -34,6 +34,7 @@ final class TrappedCalls {
   private final StatSites statSites;
   private final CallTranslator translator;
   private final Leaks leaks;
+  private final SteppedProcesses steppedProcesses;
 
   private final RetainedThreads retainedThreads;
 
@@ -42,7 +43,13 @@ final class TrappedCalls {
 
   private volatile boolean stopping;
 
-  TrappedCalls(VdsoImage image, VirtualClock clock, RetainedThreads retainedThreads, Leaks leaks) {
+  TrappedCalls(
+      VdsoImage image,
+      VirtualClock clock,
+      RetainedThreads retainedThreads,
+      SteppedProcesses steppedProcesses,
+      Leaks leaks) {
+    this.steppedProcesses = steppedProcesses;
     this.retainedThreads = retainedThreads;
     this.image = image;
     this.leaks = leaks;
@@ -131,7 +138,7 @@ final class TrappedCalls {
       leaks.reportLeak(threadId, "passes a deadline to " + kind.getName());
       return false;
     }
-    if (!needsTranslation(kind, call)) {
+    if (steppedProcesses.isExemptCall(kind, threadId) || !needsTranslation(kind, call)) {
       return false;
     }
     Optional<SeizedThread> thread = seizeCaller(call);

@@ -114,9 +114,31 @@ final class Vdso {
   }
 
   void writeClock(SeizedThread thread, VirtualClock clock) throws IOException {
-    thread.writeWords(getStubAddress() + ClockStub.CLOCK_OFFSET_POSITION, clock.getOffsetNanos());
+    writeClock(thread::writeWords, clock);
+  }
+
+  /** Needs the permission to trace the process {@code pid}, but not to be its tracer. */
+  void writeClock(int pid, VirtualClock clock) throws IOException {
+    try (var memory =
+        Descriptor.openFile(Path.of("/proc/" + pid + "/mem"), Descriptor.Access.WRITE)) {
+      writeClock(
+          (target, words) -> {
+            var bytes = ByteBuffer.allocate(words.length * Long.BYTES);
+            bytes.order(ByteOrder.nativeOrder()).asLongBuffer().put(words);
+            memory.writeAt(target, bytes.array());
+          },
+          clock);
+    }
+  }
+
+  private interface WordWriter {
+    void writeWords(long address, long... words) throws IOException;
+  }
+
+  private void writeClock(WordWriter writer, VirtualClock clock) throws IOException {
+    writer.writeWords(getStubAddress() + ClockStub.CLOCK_OFFSET_POSITION, clock.getOffsetNanos());
     FileTimes.Bounds bounds = clock.getFileTimes().getBounds();
-    thread.writeWords(
+    writer.writeWords(
         getStatStubAddress(),
         bounds.offsetNanos(),
         bounds.oldLimitSeconds(),

@@ -68,6 +68,7 @@ public final class VirtualTime {
   private final InterruptedWaits waits = new InterruptedWaits(clock, deadlines);
   private final StopSignals stopSignals = new StopSignals(this::inspectProcess, leaks);
   private final RetainedThreads retainedThreads = new RetainedThreads(this::getTracer, leaks);
+  private final SteppedProcesses steppedProcesses = new SteppedProcesses(leaks);
   private final Optional<Parts> parts;
   private final Map<Integer, ProcessState> lateProcesses = new HashMap<>();
   private volatile Optional<Tracer> tracer = Optional.empty();
@@ -89,7 +90,7 @@ public final class VirtualTime {
   }
 
   private Parts createParts(VirtualTimeService.Support support, AttachmentCounter attachments) {
-    var calls = new TrappedCalls(support.image(), clock, retainedThreads, leaks);
+    var calls = new TrappedCalls(support.image(), clock, retainedThreads, steppedProcesses, leaks);
     var filter = new TaskFilter(support.pool(), calls, attachments, leaks);
     return new Parts(
         calls,
@@ -296,6 +297,11 @@ public final class VirtualTime {
     currentStop.orElseThrow().starved = starved;
   }
 
+  /** Records the processes that gdb continues when the current stop ends. */
+  public void setSteppedProcesses(List<Integer> pids) {
+    steppedProcesses.setPids(pids, currentStop.orElseThrow());
+  }
+
   /** Reports what the current stop cannot hide if it ends now. */
   public void reportExposure(List<StoppedProcess> processes) {
     ClockStop stop = currentStop.orElseThrow();
@@ -356,6 +362,8 @@ public final class VirtualTime {
       hasFilter = true;
       clock.startAfterHiddenStop();
       stop.suspension.get().resumeTimers();
+      steppedProcesses.listPids().forEach(lateProcesses::remove);
+      steppedProcesses.writeClock(service.findSupport().orElseThrow().image(), clock);
     } else {
       clock.startAfterVisibleStop();
     }

@@ -7,6 +7,8 @@ import java.util.List;
  *
  * @param pids the processes that the stop has found, parents first
  * @param untracedThreads the live threads that are left to a debugger, or cannot be traced
+ * @param steppedPids the processes that gdb continues at the thaw, whose threads are not among
+ *     those
  * @param signaled whether the stop has used SIGSTOP, which the task can notice
  */
 public record StoppedTask(
@@ -14,4 +16,5 @@ public record StoppedTask(
     List<Integer> pids,
     boolean confirmed,
     List<TaskThread> untracedThreads,
+    List<Integer> steppedPids,
     boolean signaled) {}

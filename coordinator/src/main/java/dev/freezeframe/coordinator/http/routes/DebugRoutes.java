@@ -17,6 +17,7 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptStacks;
+import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.ExecFrame;
 import dev.freezeframe.protocol.ExecRequest;
 import dev.freezeframe.protocol.LogRecord;
@@ -38,7 +39,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Proxies backtraces and exec sessions to the worker of a task's current attempt. */
+/** Proxies backtraces, and sessions of exec and gdb, to the worker of a task's current attempt. */
 public final class DebugRoutes implements RouteGroup {
   private static final int MAX_TERMINAL_SIZE = 0xffff;
 
@@ -66,7 +67,8 @@ public final class DebugRoutes implements RouteGroup {
   public void registerRoutes(Router router) {
     router.get("/v1/runs/{run}/backtrace", User.Role.ENGINEER, this::sendBacktrace);
     router.get("/v1/runs/{run}/merged-backtrace", User.Role.ENGINEER, this::sendMergedBacktrace);
-    router.addConfirmedPost("/v1/runs/{run}/exec", User.Role.ENGINEER, this::proxySession);
+    router.addConfirmedPost("/v1/runs/{run}/exec", User.Role.ENGINEER, this::serveExec);
+    router.addConfirmedPost("/v1/runs/{run}/gdb", User.Role.ENGINEER, this::serveGdb);
   }
 
   private void sendBacktrace(ApiExchange exchange) throws IOException, InterruptedException {
@@ -132,9 +134,30 @@ public final class DebugRoutes implements RouteGroup {
         process.getError().isEmpty() ? null : process.getError());
   }
 
-  private void proxySession(ApiExchange exchange) throws IOException, InterruptedException {
+  private void serveExec(ApiExchange exchange) throws IOException, InterruptedException {
     Target target = findTarget(exchange);
-    ExecRequest request = createExecRequest(exchange, target.attempt());
+    proxySession(exchange, target, createExecRequest(exchange, target.attempt()), Optional.empty());
+  }
+
+  private void serveGdb(ApiExchange exchange) throws IOException, InterruptedException {
+    Target target = findTarget(exchange);
+    EpochCommand step =
+        GdbSteps.createStep(
+            exchange,
+            RunReports.readReport(coordinator, target.attempt().getRun()),
+            target.attempt());
+    ExecRequest.Builder request = createExecRequest(exchange, target.attempt()).toBuilder();
+    request
+        .getGdbBuilder()
+        .setStepEpoch(step.getExpectedEpoch() + 1)
+        .setPid((int) exchange.findLongParameter("pid", 1, Integer.MAX_VALUE).orElse(0));
+    proxySession(exchange, target, request.build(), Optional.of(step));
+  }
+
+  /** Commits {@code step} once the worker has accepted {@code request}. */
+  private void proxySession(
+      ApiExchange exchange, Target target, ExecRequest request, Optional<EpochCommand> step)
+      throws IOException, InterruptedException {
     if (target.isReplaceable()) {
       // A move or a duplicate would silently undo what the command changes.
       Futures.await(
@@ -149,6 +172,10 @@ public final class DebugRoutes implements RouteGroup {
             target.worker(), DebugMethods.EXEC, request, DebugMethods.EXEC_TIMEOUT)) {
       // A refusal arrives in place of the first frame, while an error reply is still possible.
       ExecFrame firstFrame = readFrame(stream, START_TIMEOUT).orElseThrow();
+      if (step.isPresent()) {
+        Futures.await(
+            coordinator.executeCommand(target.attempt().getRun(), step.get(), Duration.ZERO));
+      }
       exchange.disableIdleTimeout();
       OutputStream reply = exchange.startResponse("application/octet-stream");
       firstFrame.writeTo(reply);

@@ -322,6 +322,19 @@ operations:
             Frames of a type byte (0 standard input, 1 standard output, 2 standard error, 3 exit,
             4 resize), a 16-bit length and a payload.
     reply: *exec-frames
+  POST /v1/runs/{run}/gdb:
+    id: debugTask
+    summary: Steps a frozen task under the control of a gdb in its sandbox, until that gdb exits.
+    query:
+      task: {required: true}
+      pid: {type: integer, description: A process that inspect lists.}
+      expected_epoch: {type: integer}
+      argument: {type: array, items: {type: string}, description: Further arguments of gdb.}
+      terminal: {description: The value of TERM. Allocates a terminal.}
+      rows: {type: integer}
+      columns: {type: integer}
+    request: *exec-frames
+    reply: *exec-frames
 
   POST /v1/uploads/plan:
     id: planUpload

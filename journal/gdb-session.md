@@ -1,0 +1,32 @@
+# Stepping a frozen task in gdb
+
+## Problem
+
+A gdb that attached through `exec` could not step a frozen task: the worker saw a continued process and stopped it again, so 20 `continue` commands gave up to 19 reports of SIGSTOP.
+The run was meanwhile `partially_frozen`, and the task's other processes stayed stopped.
+
+## Options
+
+| Question | Option | Outcome |
+| --- | --- | --- |
+| How the run's state shows the session | A field in the step's record, the header and the directive | Not built. The worker has the session's stream anyway, and the step ends with that. |
+| | An ordinary step, which the worker expects before the leader commits it | Chosen. No stored format changes, and the epochs and the cut need no new rule. |
+| Where gdb runs | On the client, with gdbserver | Not built. It needs the task's files as a sysroot, and tells the worker nothing about stops. |
+| | In the sandbox, through the stream of `exec` | Chosen. |
+| What executes at a `continue` | Only the attached process | Not built. It would hang on a pipe or a child. |
+| | The whole task, with an ordinary thaw and stop around it | Chosen. Timers of a test runner or of `timeout` stand still without new code. |
+| How the worker learns of a stop | By polling procfs, as it does for `exec` | Too late for the clocks, and it cannot precede a continuation. |
+| | From gdb's Python events, which wait for an answer | Chosen. |
+
+## What a second tracer costs
+
+A thread has one tracer, and virtual time needs to be it for everything but the vDSO's offset, which it can write through `/proc/PID/mem`. So the attached process has stopped clocks,
+but its file times and deadlines are not translated, and its timers cannot be armed or disarmed. A `stat` is too common to discard an attempt for, since the first `printf` makes one.
+It therefore only voids a failure. A deadline, an exec or a disarmed timer discards the attempt.
+
+gdb can detach or die at any moment, and its process would then execute while the rest of the task and the clock are stopped. So each stop leaves a SIGSTOP pending, which the thaw's SIGCONT removes, and gdb
+ignores both signals.
+
+## Result
+
+A loop under `timeout 20` reached its breakpoint at each of 21 `continue` commands, with 22 s at one stop. It saw no step of its clock above 0.3 s, and kept a variable that gdb had set.

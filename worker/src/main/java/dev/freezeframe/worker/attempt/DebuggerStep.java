@@ -1,0 +1,107 @@
+package dev.freezeframe.worker.attempt;
+
+import dev.freezeframe.protocol.Epoch;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A step in which a user's debugger decides when the task executes. The debugger's session and the
+ * {@link Attempt} share this object. Thread-safe.
+ *
+ * <p>The session registers it, the leader then commits an ordinary step, and the attempt begins it.
+ * Any other epoch and a lapsed lease revoke it. From its beginning until the session has closed it,
+ * the attempt acknowledges no pause, because the debugger can continue a process.
+ */
+public final class DebuggerStep {
+  private final Epoch epoch;
+  private final CompletableFuture<Boolean> registered = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> begun = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> revoked = new CompletableFuture<>();
+
+  /** Present while the debugger wants the task to execute. It completes after the thaw. */
+  private volatile Optional<CompletableFuture<Boolean>> continuation = Optional.empty();
+
+  private volatile Runnable changeListener = () -> {};
+  private volatile boolean closed;
+
+  /** {@code epoch} is the one that the step will get. */
+  public DebuggerStep(Epoch epoch) {
+    this.epoch = epoch;
+  }
+
+  /** Returns whether the attempt has accepted this step. */
+  public boolean waitForRegistration(Duration timeout) {
+    return waitForOutcome(
+        registered.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  /** Returns whether the step has begun. If not, it never will. */
+  public boolean waitForBeginning(Duration timeout) {
+    return waitForOutcome(begun.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  /** Blocks until the task has been thawed, and returns false if the step is revoked instead. */
+  public boolean continueTask() {
+    var thawed = new CompletableFuture<Boolean>();
+    continuation = Optional.of(thawed);
+    changeListener.run();
+    return waitForOutcome(thawed);
+  }
+
+  public void stopTask() {
+    continuation = Optional.empty();
+    changeListener.run();
+  }
+
+  /** {@code listener} must not block. */
+  public void addRevocationListener(Runnable listener) {
+    var _ = revoked.thenRun(listener);
+  }
+
+  /** Asks the session to end. */
+  public void revoke() {
+    registered.complete(false);
+    begun.complete(false);
+    revoked.complete(true);
+  }
+
+  /** Ends the step. The debugger must have exited, and the worker have taken back its processes. */
+  public void close() {
+    revoke();
+    closed = true;
+    changeListener.run();
+  }
+
+  private boolean waitForOutcome(CompletableFuture<Boolean> outcome) {
+    CompletableFuture.anyOf(outcome, revoked).join();
+    return outcome.getNow(false);
+  }
+
+  Epoch getEpoch() {
+    return epoch;
+  }
+
+  void register(Runnable listener) {
+    changeListener = listener;
+    registered.complete(true);
+  }
+
+  void begin() {
+    begun.complete(true);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns whether a debugger may have a process of the task. */
+  boolean isOpen() {
+    return begun.getNow(false) && !closed;
+  }
+
+  Optional<CompletableFuture<Boolean>> findContinuation() {
+    return continuation.filter(_ -> !revoked.isDone());
+  }
+}

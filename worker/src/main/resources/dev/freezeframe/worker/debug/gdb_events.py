@@ -1,0 +1,40 @@
+"""Runs in gdb, and tells the worker before gdb continues a process and after it has stopped one."""
+
+import contextlib
+import os
+
+import gdb
+
+WORKER_DESCRIPTOR = 3
+
+
+class WorkerConnection:
+    def __init__(self) -> None:
+        self.is_running = False
+        self.stops_after_call = False
+
+    def set_running(self, is_running: bool) -> None:
+        if is_running != self.is_running:
+            self.is_running = is_running
+            # A worker that has closed the socket is about to end gdb.
+            with contextlib.suppress(OSError):
+                os.write(WORKER_DESCRIPTOR, b"c" if is_running else b"s")
+                os.read(WORKER_DESCRIPTOR, 1)
+
+    def handle_call(self, event: object) -> None:
+        """The condition of a breakpoint can call a function while the task is running."""
+        if isinstance(event, gdb.InferiorCallPreEvent):
+            self.stops_after_call = not self.is_running
+            self.set_running(True)
+        elif self.stops_after_call:
+            self.set_running(False)
+
+
+# The worker keeps a SIGSTOP pending at each stop, so that a detachment stops the process.
+gdb.execute("handle SIGSTOP SIGCONT nostop noprint nopass", to_string=True)
+os.set_inheritable(WORKER_DESCRIPTOR, False)
+connection = WorkerConnection()
+gdb.events.cont.connect(lambda _: connection.set_running(True))
+gdb.events.stop.connect(lambda _: connection.set_running(False))
+gdb.events.exited.connect(lambda _: connection.set_running(False))
+gdb.events.inferior_call.connect(connection.handle_call)
