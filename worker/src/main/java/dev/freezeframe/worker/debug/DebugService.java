@@ -130,9 +130,7 @@ public final class DebugService {
       if (!step.waitForBeginning(STEP_TIMEOUT)) {
         throw new IOException("the step for gdb has not begun");
       }
-      try (var program = new GdbProgram(sandbox, step, process, request.getArgumentsList())) {
-        return session.runProgram(program);
-      }
+      return session.runProgram(new GdbProgram(sandbox, step, process, request.getArgumentsList()));
     } finally {
       step.close();
     }

@@ -67,12 +67,13 @@ final class ExecSession implements AutoCloseable {
   /** Runs the command until it exits or the client disconnects, and returns its exit code. */
   int runCommand(Sandbox sandbox) throws IOException, InterruptedException {
     sandbox.waitForBlockedCalls(BLOCKED_CALL_TIMEOUT);
-    try (var program = new ExecProgram(sandbox, request.getArgumentsList())) {
-      return runProgram(program);
-    }
+    return runProgram(new ExecProgram(sandbox, request.getArgumentsList()));
   }
 
-  /** Like {@link #runCommand}, for any {@code program}. */
+  /**
+   * Like {@link #runCommand}, for any {@code program}. That is closed before the last output is
+   * sent, so that a client that does not read cannot keep the task from freezing or resuming.
+   */
   int runProgram(SessionProgram program) throws IOException, InterruptedException {
     Descriptor.Pipe outputPipe = requireNonNull(outputPipes.get(ExecFrame.Type.OUTPUT));
     var streams =
@@ -80,28 +81,29 @@ final class ExecSession implements AutoCloseable {
             inputPipe.readEnd(),
             outputPipe.writeEnd(),
             outputPipes.getOrDefault(ExecFrame.Type.ERROR, outputPipe).writeEnd());
-    try (AttachedCommand command = program.startCommand(streams, formatLaunchPrefix())) {
+    List<Thread> outputThreads = new ArrayList<>();
+    int exitCode;
+    try (program;
+        AttachedCommand command = program.startCommand(streams, formatLaunchPrefix())) {
       Runnable abort = () -> program.abortCommand(command);
       List.of(streams.input(), streams.output(), streams.error()).forEach(Descriptor::close);
       KEEPALIVE.writeTo(clientOutput);
       startTransfer(abort, this::copyInput);
-      List<Thread> outputThreads = new ArrayList<>();
       outputPipes.forEach(
           (type, pipe) ->
               outputThreads.add(startTransfer(abort, () -> copyOutput(pipe.readEnd(), type))));
       outputThreads.add(startTransfer(abort, this::sendKeepalives));
-      int exitCode;
       try {
         exitCode = command.waitForExit(DebugMethods.EXEC_TIMEOUT).getExitCode();
       } finally {
         exited.countDown();
       }
-      for (Thread thread : outputThreads) {
-        thread.join();
-      }
-      ExecFrame.ofNumbers(ExecFrame.Type.EXIT, exitCode).writeTo(clientOutput);
-      return exitCode;
     }
+    for (Thread thread : outputThreads) {
+      thread.join();
+    }
+    ExecFrame.ofNumbers(ExecFrame.Type.EXIT, exitCode).writeTo(clientOutput);
+    return exitCode;
   }
 
   private String formatLaunchPrefix() {

@@ -187,6 +187,8 @@ final class GdbProgram implements SessionProgram {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the end of a gdb session was interrupted");
+    } finally {
+      step.close();
     }
   }
 }
