@@ -48,10 +48,10 @@ public final class RemoteCommand implements AutoCloseable {
   private ExecFrame readFrame() {
     try {
       return ExecFrame.readFrom(stream.input()).orElseThrow(() -> new IOException("end of stream"));
-    } catch (IOException e) {
+    } catch (IOException _) {
       throw new ClientException(
           ClientException.Kind.OUTCOME_UNKNOWN,
-          "the connection ended before the command exited: " + e.getMessage());
+          "the connection to the leader or to the task's worker ended before the command exited");
     }
   }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** {@code freezeframe gdb} on a real cluster. */
 class GdbIT {
-  /** It fails if its clock shows a stop, and can continue only while its sibling executes. */
+  /** It can continue only while its sibling executes. */
   private static final String PROGRAM =
       """
       #include <chrono>
@@ -28,6 +28,7 @@ class GdbIT {
       #include <unistd.h>
       using Clock = std::chrono::steady_clock;
       int answer = 0;
+      long iteration_seconds = 0;
       void run_iteration(int index) { getchar(); }
       int main() {
         std::string probe = getenv("PROBE");
@@ -36,7 +37,7 @@ class GdbIT {
           run_iteration(index);
           if (index == 0) if (FILE *file = fopen((probe + "/started").c_str(), "w")) fputs("yes\\n", file), fclose(file);
           auto now = Clock::now();
-          if (now < previous || now - previous > std::chrono::seconds(4)) return 3;
+          iteration_seconds = std::chrono::floor<std::chrono::seconds>(now - previous).count();
           previous = now;
         }
         FILE *output = fopen("answer", "w");
@@ -93,13 +94,16 @@ class GdbIT {
   private static void stepAndChangeVariable(Fixture fixture) throws InterruptedException {
     var heartbeats = fixture.probe().countHeartbeats("bystander");
     List<String> commands = new ArrayList<>(List.of("break run_iteration", "continue"));
-    commands.addAll(List.of("set $first = index", "shell sleep 5"));
-    IntStream.range(0, 20).forEach(_ -> commands.add("continue"));
+    commands.addAll(List.of("set $first = index", "shell sleep 5", "continue"));
+    commands.add("print iteration_seconds >= 0 && iteration_seconds < 5");
+    IntStream.range(1, 20).forEach(_ -> commands.add("continue"));
     commands.addAll(List.of("print index - $first", "up", "next", "list", "set var answer = 42"));
 
     CommandResult result = fixture.runGdb(commands.toArray(String[]::new)).expectSuccess();
 
-    assertThat(result.stdout()).contains("$1 = 20", "Clock::now()").doesNotContain("SIGSTOP");
+    assertThat(result.stdout())
+        .contains("$1 = true", "$2 = 20", "Clock::now()")
+        .doesNotContain("SIGSTOP");
     assertThat(fixture.run().getState()).isEqualTo("frozen");
     assertThat(fixture.probe().countHeartbeats("bystander")).isEqualTo(heartbeats);
     assertThat(fixture.finishRun()).isEqualTo("42");
@@ -141,6 +145,23 @@ class GdbIT {
   }
 
   @Test
+  void aCrashAtTheBreakpointOfAKilledGdbIsNoResult() {
+    Fixture fixture = startFrozenRun(cluster);
+
+    fixture.runGdb(
+        "break run_iteration",
+        "continue",
+        "python import os",
+        "python class Killer(gdb.Breakpoint): stop = lambda _: os.kill(os.getpid(), 9)",
+        "python Killer('getchar')",
+        "continue");
+
+    fixture.run().waitUntilFrozen();
+    assertThat(fixture.finishRun()).isEqualTo("0");
+    assertThat(fixture.probe().listStartedAttempts("loop")).containsExactly(1, 2);
+  }
+
+  @Test
   void aRefusalChangesNothing() throws Exception {
     Fixture fixture = startFrozenRun(cluster);
     long epoch = fixture.run().getStatus().path("epoch").asLong();
@@ -168,8 +189,8 @@ class GdbIT {
                 """
                 cat >tool.cpp <<'EOF'
                 %sEOF
-                c++ -g tool.cpp -o tool
-                while echo; do write_heartbeat; sleep 0.02; done | ./tool"""
+                c++ -std=c++17 -g tool.cpp -o tool
+                while echo; do write_heartbeat; sleep 0.02; done | ./tool || echo crashed >answer"""
                     .formatted(PROGRAM)))
         .outputs("answer");
     workflow.addTask("bystander", probe.createCommand("write_heartbeats_until end"));

@@ -12,6 +12,7 @@ import dev.freezeframe.worker.linux.ThreadStatus;
 import dev.freezeframe.worker.sandbox.AttachedCommand;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.StandardStreams;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -30,7 +31,8 @@ import java.util.concurrent.locks.LockSupport;
  * the other processes and the task's clocks.
  */
 final class GdbProgram implements SessionProgram {
-  private static final byte CONTINUE_EVENT = 'c';
+  /** The other bits of an event's byte are a sequence number. */
+  private static final int CONTINUE_BIT = 1;
 
   /** The task's environment could preload libraries into gdb or misconfigure its Python. */
   private static final String GDB =
@@ -54,7 +56,8 @@ final class GdbProgram implements SessionProgram {
   private final DebuggerGate gate;
   private final ProcessTable table = new ProcessTable();
   private Optional<Thread> eventThread = Optional.empty();
-  private Optional<AttachedCommand> startedCommand = Optional.empty();
+  private Closeable discardCondition = () -> {};
+  private volatile boolean hasContinued;
 
   /** Whether gdb will continue no process before the worker has answered its next event. */
   private volatile boolean isStopped = true;
@@ -104,7 +107,11 @@ final class GdbProgram implements SessionProgram {
             new StandardStreams(streams.input(), streams.output(), eventSockets.writeEnd()),
             Optional.of(gate));
     eventSockets.writeEnd().close();
-    startedCommand = Optional.of(command);
+    // A watchpoint stays in the debug registers even at a stop.
+    discardCondition =
+        sandbox.addDiscardCondition(
+            "gdb was killed, and may have left breakpoints in a process",
+            () -> hasContinued && command.mayHaveBeenKilled());
     step.addRevocationListener(() -> terminateCommand(command));
     eventThread =
         Optional.of(Thread.ofPlatform().name("gdb-events").daemon().start(this::answerEvents));
@@ -134,7 +141,7 @@ final class GdbProgram implements SessionProgram {
     Descriptor socket = eventSockets.readEnd();
     try {
       for (byte[] event = socket.readBytes(1); event.length > 0; event = socket.readBytes(1)) {
-        if (event[0] == CONTINUE_EVENT) {
+        if ((event[0] & CONTINUE_BIT) != 0) {
           continueTask();
         } else {
           stopTask();
@@ -147,6 +154,7 @@ final class GdbProgram implements SessionProgram {
   }
 
   private void continueTask() {
+    hasContinued = true;
     if (!step.continueTask()) {
       // The script cannot cancel the command.
       sandbox.discardCommand("gdb continued a process while its session ended");
@@ -177,12 +185,10 @@ final class GdbProgram implements SessionProgram {
     step.revoke();
     eventSockets.writeEnd().close();
     try (eventSockets;
-        gate) {
+        gate;
+        var _ = discardCondition) {
       if (eventThread.isPresent()) {
         eventThread.get().join();
-      }
-      if (!isStopped && startedCommand.filter(AttachedCommand::wasKilledBySignal).isPresent()) {
-        sandbox.discardCommand("gdb was killed, and may have left breakpoints in a process");
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

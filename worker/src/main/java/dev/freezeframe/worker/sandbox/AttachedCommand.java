@@ -1,13 +1,15 @@
 package dev.freezeframe.worker.sandbox;
 
 import dev.freezeframe.worker.linux.ChildProcess;
+import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ProcessTags;
+import dev.freezeframe.worker.linux.ThreadStatus;
 import dev.freezeframe.worker.linux.WaitStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * A command that runs in a task's sandbox without being part of the task. Its methods block in
@@ -17,7 +19,7 @@ public final class AttachedCommand implements Closeable {
   private final SandboxSetup.Result processes;
   private final ProcessTags tags;
   private final long tag;
-  private final List<WaitStatus> statuses = new ArrayList<>();
+  private final List<WaitStatus> statuses = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
 
   AttachedCommand(SandboxSetup.Result processes, ProcessTags tags, long tag) {
@@ -34,8 +36,8 @@ public final class AttachedCommand implements Closeable {
   }
 
   /**
-   * Makes {@link #waitForExit} return. Other threads may call only this, {@link #terminate} and
-   * {@link #isClosed}.
+   * Makes {@link #waitForExit} return. Other threads may call only this, {@link #terminate}, {@link
+   * #mayHaveBeenKilled} and {@link #isClosed}.
    */
   public void kill() {
     processes.listProcesses().forEach(ChildProcess::kill);
@@ -46,9 +48,11 @@ public final class AttachedCommand implements Closeable {
     processes.main().terminate();
   }
 
-  /** Must follow {@link #close}. */
-  public boolean wasKilledBySignal() {
-    return statuses.getFirst().isSignaled();
+  /** Returns whether the command has ended, and is not known to have exited by itself. */
+  public boolean mayHaveBeenKilled() {
+    return statuses.isEmpty()
+        ? ThreadStatus.readStatus(new ProcessTable(), getPid(), getPid()).hasExited()
+        : statuses.getFirst().isSignaled();
   }
 
   int getPid() {

@@ -3,8 +3,11 @@ package dev.freezeframe.worker.sandbox;
 import dev.freezeframe.worker.disturbance.DelayRecord;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.EventLoop;
+import java.io.Closeable;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
@@ -30,6 +33,8 @@ final class DiscardControl {
 
   private boolean awaitingSafepoint;
 
+  private final Set<Runnable> pendingConditions = ConcurrentHashMap.newKeySet();
+
   DiscardControl(LinuxSandbox sandbox, EventLoop loop, DelayRecord delays) {
     this.sandbox = sandbox;
     this.loop = loop;
@@ -45,6 +50,31 @@ final class DiscardControl {
   void setKeepsDisturbed(boolean keeps) {
     keepsDisturbed = keeps;
     discardIfDue();
+  }
+
+  /** See {@link Sandbox#addDiscardCondition}. Thread-safe. */
+  Closeable addCondition(String cause, BooleanSupplier condition) {
+    Runnable evaluation =
+        () -> {
+          if (condition.getAsBoolean()) {
+            delays.recordDiscard(cause);
+          }
+        };
+    pendingConditions.add(evaluation);
+    return () ->
+        loop.submitAction(
+            () -> {
+              if (pendingConditions.remove(evaluation)) {
+                evaluation.run();
+                discardIfDue();
+              }
+            });
+  }
+
+  /** Must precede the kill of the remaining processes. */
+  void evaluateConditions() {
+    pendingConditions.forEach(Runnable::run);
+    pendingConditions.clear();
   }
 
   /** Records that a user's debugger has come or gone. Thread-safe. */

@@ -192,6 +192,11 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
+  public Closeable addDiscardCondition(String cause, BooleanSupplier condition) {
+    return discards.addCondition(cause, condition);
+  }
+
+  @Override
   public void setCallHeld(boolean held) {
     supervisor
         .getLoop()
@@ -565,6 +570,7 @@ final class LinuxSandbox implements Sandbox {
 
   /** The processes are about to be killed, so a confirmed stop needs no further report. */
   void cancelStopForExit() {
+    discards.evaluateConditions();
     if (stopRequest.filter(StopRequest::isConfirmed).isPresent()) {
       stopListener = Optional.empty();
     }

@@ -87,6 +87,12 @@ public interface Sandbox {
   void discardCommand(String cause);
 
   /**
+   * Like {@link #discardCommand}, if {@code condition} holds when the result is closed or, if that
+   * is earlier, just before the end of the command kills the attached commands.
+   */
+  Closeable addDiscardCondition(String cause, BooleanSupplier condition);
+
+  /**
    * Begins or ends a period in which the worker holds a call, for a pause or a fetch. The processes
    * are stopped for it, subject to {@link #setRunningToSafepoint}.
    */

@@ -8,18 +8,29 @@ import gdb
 WORKER_DESCRIPTOR = 3
 
 
+def send_event(event: bytes) -> None:
+    """Waits for the echo, even after Ctrl-C. The worker ignores the repetition of an event."""
+    while True:
+        with contextlib.suppress(KeyboardInterrupt):
+            os.write(WORKER_DESCRIPTOR, event)
+            while os.read(WORKER_DESCRIPTOR, 1) not in (event, b""):
+                pass
+            return
+
+
 class WorkerConnection:
     def __init__(self) -> None:
         self.is_running = False
         self.stops_after_call = False
+        self.event_count = 0
 
     def set_running(self, is_running: bool) -> None:
         if is_running != self.is_running:
             self.is_running = is_running
+            self.event_count += 1
             # A worker that has closed the socket is about to end gdb.
             with contextlib.suppress(OSError):
-                os.write(WORKER_DESCRIPTOR, b"c" if is_running else b"s")
-                os.read(WORKER_DESCRIPTOR, 1)
+                send_event(bytes([self.event_count % 128 * 2 + is_running]))
 
     def handle_call(self, event: object) -> None:
         """The condition of a breakpoint can call a function while the task is running."""

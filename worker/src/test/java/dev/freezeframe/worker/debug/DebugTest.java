@@ -17,19 +17,23 @@ import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.ThreadStatus;
+import dev.freezeframe.worker.sandbox.AttachedCommand;
 import dev.freezeframe.worker.sandbox.LauncherFixture;
 import dev.freezeframe.worker.sandbox.LauncherKind;
 import dev.freezeframe.worker.sandbox.RecordingListener;
+import dev.freezeframe.worker.sandbox.StandardStreams;
 import dev.freezeframe.worker.sandbox.TestPrograms;
 import dev.freezeframe.worker.sandbox.TestTask;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +200,46 @@ class DebugTest {
         Signal.CONTINUE.sendToThread(pid, pid);
       }
     }
+  }
+
+  @Test
+  void sessionClosesItsProgramAlthoughTheClientDoesNotRead() throws Exception {
+    TestTask task = fixture.launchTask(BUSY_LOOP);
+    task.waitForHeartbeat();
+    var closed = new CompletableFuture<Boolean>();
+    var program =
+        new SessionProgram() {
+          @Override
+          public AttachedCommand startCommand(StandardStreams streams, String launchPrefix)
+              throws IOException {
+            return task.sandbox().attachCommand("echo output", streams);
+          }
+
+          @Override
+          public void abortCommand(AttachedCommand command) {}
+
+          @Override
+          public void close() {
+            closed.complete(true);
+          }
+        };
+    var clientOutput =
+        new ByteArrayOutputStream() {
+          @Override
+          public void flush() {
+            if (toString(UTF_8).contains("output")) {
+              closed.completeOnTimeout(false, 1, TimeUnit.MINUTES).join();
+            }
+          }
+        };
+
+    try (var session =
+        new ExecSession(
+            ExecRequest.getDefaultInstance(), InputStream.nullInputStream(), clientOutput)) {
+      session.runProgram(program);
+    }
+
+    assertThat(closed).isCompletedWithValue(true);
   }
 
   @Test
