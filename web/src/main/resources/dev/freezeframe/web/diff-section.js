@@ -14,7 +14,7 @@ export function createDiffSection({
   return createSection(
     `From attempt ${base.attempt} to attempt ${other.attempt}`,
     differences.length === 0
-      ? createNote("No difference.")
+      ? createNote("No difference in what was compared.")
       : createTable([], differences, (difference) => [
           createBox(
             "stack compact",

@@ -21,7 +21,7 @@ public final class DiffText {
     List<String> lines = new ArrayList<>();
     lines.add("--- " + formatAttempt(diff.task(), diff.base()));
     lines.add("+++ " + formatAttempt(diff.task(), diff.other()));
-    List<Section> equalSections = new ArrayList<>();
+    List<String> equalSubjects = new ArrayList<>();
     for (Section section : Section.values()) {
       List<AttemptDifference> differences =
           diff.differences().stream()
@@ -30,11 +30,17 @@ public final class DiffText {
       lines.addAll(
           Lines.formatBlocks(Json.formatEnum(section), differences, DiffText::formatDifference));
       if (differences.isEmpty() && !diff.unknownSections().contains(section)) {
-        equalSections.add(section);
+        equalSubjects.add(
+            section == Section.INPUTS && diff.comparesDeclaredInputsOnly()
+                ? "declared inputs"
+                : Json.formatEnum(section));
       }
     }
-    addSummary("No difference", equalSections, lines);
-    addSummary("Not recorded for both", diff.unknownSections(), lines);
+    addSummary("No difference", equalSubjects, lines);
+    addSummary(
+        "Not recorded for both",
+        diff.unknownSections().stream().map(Json::formatEnum).toList(),
+        lines);
     if (diff.comparesDeclaredInputsOnly()) {
       lines.add("Only declared inputs were compared: what either attempt has read is not recorded");
     }
@@ -72,10 +78,9 @@ public final class DiffText {
     return text.isEmpty() ? Stream.of(sign) : text.lines().map(line -> sign + line);
   }
 
-  private static void addSummary(String heading, List<Section> sections, List<String> lines) {
-    if (!sections.isEmpty()) {
-      lines.add(
-          heading + ": " + String.join(", ", sections.stream().map(Json::formatEnum).toList()));
+  private static void addSummary(String heading, List<String> subjects, List<String> lines) {
+    if (!subjects.isEmpty()) {
+      lines.add(heading + ": " + String.join(", ", subjects));
     }
   }
 }

@@ -86,6 +86,7 @@ class ReproduceIT {
                 .stdout())
         .isEqualTo("submitteda b\n");
     assertThat(cluster.getCli().run("diff", run, "ctest/one", "--base-run", baseRun).stdout())
+        .containsPattern("No difference: .*declared inputs")
         .contains("Only declared inputs were compared");
     project.writeFile("source/data/value", "edited");
     Files.delete(project.resolveOutput("app"));
