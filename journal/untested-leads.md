@@ -32,8 +32,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 These come from reading, or from one observation, and have no test yet.
 
-- `diff` of a Ninja edge compares only declared inputs unless one side is a current success, yet prints "No difference: inputs".
-- Without `--epoch`, a concurrent restart can make `restart --lost` restart a task again.
 - A bystander on the channel cycle of a task that kills its workers can reach ten crashes too, and be blamed.
 - Steady appends with sources can make `restart --source` fail with a conflict. Appends ignore the retention quota.
 - A worker that leaves on SIGTERM does not wait until its part of a cut has a copy. `cut_replicated` can lag a holder's death by about 5 s.

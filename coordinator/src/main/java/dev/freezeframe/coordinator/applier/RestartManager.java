@@ -18,6 +18,7 @@ import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.SourceReplacement;
 import dev.freezeframe.protocol.TaskOverride;
+import dev.freezeframe.protocol.TaskSelection;
 import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -57,6 +58,7 @@ public final class RestartManager {
                   restart.getSelection().getGlob()));
     }
     RemoteActionRules.checkRestart(run, restart);
+    checkSelectedAttempts(run, restart.getSelection());
     if (restart.hasExpectedLiveAttempt()) {
       run.checkCurrent(
           Identifiers.createAttemptId(
@@ -75,6 +77,18 @@ public final class RestartManager {
     GraphChanges.checkAcyclic(run.getGraph(), restart.getTask(), restart.getAddedInputs());
     return SupersessionPlan.forRestart(
         run, restart, verifyEvidence(run, restart.getCut()), isBeforeVersion3);
+  }
+
+  /** The successor of a lost attempt is not lost, so the selection has to be resolved again. */
+  private static void checkSelectedAttempts(Run run, TaskSelection selection) {
+    for (int index = 0; index < selection.getAttemptsCount(); index++) {
+      if (run.getTask(selection.getTasks(index)).getCurrent().getNumber()
+          != selection.getAttempts(index)) {
+        throw new RefusalException(
+            RefusalException.Code.CONFLICT,
+            "a lost attempt was superseded while the restart was being prepared");
+      }
+    }
   }
 
   static List<Integer> listRestartedTasks(RestartCommand restart) {
@@ -123,7 +137,7 @@ public final class RestartManager {
     SourceReplacement sources = restart.getSources();
     RestartChanges.Builder changes = RestartChanges.newBuilder();
     if (restart.hasSelection()) {
-      changes.setSelection(restart.getSelection());
+      changes.setSelection(restart.getSelection().toBuilder().clearAttempts());
     }
     return changes
         .setOverride(restart.getOverride())

@@ -3,11 +3,14 @@ package dev.freezeframe.coordinator.applier;
 import static dev.freezeframe.coordinator.applier.ScriptedLog.createFailure;
 import static dev.freezeframe.coordinator.applier.ScriptedLog.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.AddedInputs;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.EdgePlan;
+import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
@@ -32,6 +35,22 @@ final class SupersessionTest {
     }
 
     assertThat(run.getTask(0).getEarlierList()).hasSize(25);
+  }
+
+  @Test
+  void restartOfLostTasksIsRefusedOnceTheirAttemptsAreSuperseded() {
+    Run run = log.createRun(createTask("task"));
+    log.assignTask(0);
+    EpochCommand.Builder command = EpochCommand.newBuilder();
+    command.getRestartBuilder().getSelectionBuilder().setLostOnly(true).addTasks(0).addAttempts(1);
+    log.applyCommand(command);
+
+    assertThatThrownBy(() -> log.applyCommand(command))
+        .isInstanceOfSatisfying(
+            RefusalException.class,
+            refusal -> assertThat(refusal.getCode()).isEqualTo(RefusalException.Code.CONFLICT));
+
+    assertThat(run.getTask(0).getCurrent().getNumber()).isEqualTo(2);
   }
 
   @Test

@@ -52,6 +52,11 @@ final class RestartSelections {
         .filter(task -> !selection.getLostOnly() || statuses.getStatus(task) == TaskStatus.LOST)
         .filter(task -> TaskGlob.matches(selection.getGlob(), graph.getTaskName(task)))
         .forEach(selection::addTasks);
+    if (selection.getLostOnly()) {
+      for (int task : selection.getTasksList()) {
+        selection.addAttempts(report.run().getCurrentAttempt(task).getNumber());
+      }
+    }
     if ((long) selection.getTasksCount() * restart.getOverride().getSerializedSize()
         > MAX_OVERRIDE_BYTES) {
       throw ApiException.createInvalidRequest(
