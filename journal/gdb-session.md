@@ -30,3 +30,16 @@ ignores both signals.
 ## Result
 
 A loop under `timeout 20` reached its breakpoint at each of 21 `continue` commands, with 22 s at one stop. It saw no step of its clock above 0.3 s, and kept a variable that gdb had set.
+
+## What a review found
+
+A model tester ran about 30 scenarios as root and 13 of them as an ordinary user: threads, forks, the exit of the task, the loss of gdb, the client, the worker and the leader, and
+other commands during a session. No heartbeat fell into a reported freeze, and no clock showed a step above 0.15 s.
+
+| Fault | Fix |
+| --- | --- |
+| After a SIGKILL of gdb, the process crashed at the remaining breakpoint, and its shell exited before the session had noticed the kill. With `\|\| true` that would have been a success. | The sandbox checks for a dead gdb before its own end kills one. |
+| By reading: a client that stopped reading kept the step open, so no pause was acknowledged. | The step ends before the last output is sent. |
+| By reading: Ctrl-C inside the script left an answer unread, so that gdb no longer waited for the worker. | Events have sequence numbers. |
+
+A gdb that ignores SIGTERM, as it does in `shell`, delays a pause by the 10 s after which it is killed.
