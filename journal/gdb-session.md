@@ -27,6 +27,11 @@ It therefore only voids a failure. A deadline, an exec or a disarmed timer disca
 gdb can detach or die at any moment, and its process would then execute while the rest of the task and the clock are stopped. So each stop leaves a SIGSTOP pending, which the thaw's SIGCONT removes, and gdb
 ignores both signals.
 
+## Editors
+
+gdb has spoken the Debug Adapter Protocol since version 14, so the adapter needs no translation of its own. The editor does not know the PID in the sandbox. A new command `target task` failed, because gdb turns the
+request's target into `target remote`. The script therefore replaces that command. With gdb 18.1, a scripted client attached, hit a line breakpoint, stepped, and read and set variables.
+
 ## Result
 
 A loop under `timeout 20` reached its breakpoint at each of 21 `continue` commands, with 22 s at one stop. It saw no step of its clock above 0.3 s, and kept a variable that gdb had set.

@@ -26,6 +26,11 @@ declare global {
     message: string | null;
     log_tail: string | null;
   }
+  interface CaughtSignal {
+    name: string;
+    pid: number;
+    program: string;
+  }
   interface Breakpoint {
     id: number;
     glob: string;
@@ -68,7 +73,11 @@ declare global {
     lost_tasks: (Attempt & { worker: string })[];
     unreachable_workers: { worker: string; task_count: number }[];
     blocked_calls: (Attempt & { call: string })[];
-    breakpoint_hits: (Outcome & { at: string; condition_error: string | null })[];
+    breakpoint_hits: (Outcome & {
+      at: string;
+      condition_error: string | null;
+      signal?: CaughtSignal;
+    })[];
     failures: Outcome[];
     overrides: { task?: string; source?: string }[];
     breakpoints: Breakpoint[];

@@ -60,6 +60,8 @@ public final class Condition {
           .addVar("log", SimpleType.STRING)
           .addVar("outputs", MapType.create(SimpleType.STRING, SimpleType.INT))
           .addVar("memory", SimpleType.INT)
+          .addVar("signal", SimpleType.STRING)
+          .addVar("program", SimpleType.STRING)
           .setResultType(SimpleType.BOOL)
           .build();
 
@@ -161,6 +163,8 @@ public final class Condition {
 
   private void readProbe(AttemptProbe probe, Map<String, Object> values, Set<Object> absentKeys)
       throws IOException, ConditionEvaluationException {
+    probe.findSignal().ifPresent(name -> values.put("signal", name));
+    probe.findProgram().ifPresent(name -> values.put("program", name));
     if (identifiers.contains("log")) {
       values.put("log", probe.readLog());
     }

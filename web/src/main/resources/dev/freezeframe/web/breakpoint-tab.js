@@ -5,7 +5,7 @@ import { createBox, createElement, createNote, createSelect, updateChildren } fr
 import { createCode, escapeControls } from "./format.js";
 import { createTable } from "./table.js";
 
-const LOCATIONS = ["before", "running", "after", "failure", "timeout", "safepoint"];
+const LOCATIONS = ["before", "running", "signal", "after", "failure", "timeout", "safepoint"];
 
 /** @param {RunSession} session @returns {import("./run-view.js").Tab} */
 export function createBreakpointTab(session) {

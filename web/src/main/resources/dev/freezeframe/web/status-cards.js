@@ -195,15 +195,21 @@ function createPartialFreezeCard(status) {
   );
 }
 
-/** @param {string} run @param {(Outcome & {at?: string, condition_error?: string | null})[]} outcomes */
+/** @param {string} run @param {(Outcome & {at?: string, condition_error?: string | null, signal?: CaughtSignal})[]} outcomes */
 function createOutcomeTable(run, outcomes) {
   return createTable(
     [],
     outcomes,
-    ({ task, attempt, at, cause, exit_code, message, log_tail, condition_error }) => {
+    ({ task, attempt, at, cause, exit_code, message, log_tail, condition_error, signal }) => {
       const ending =
         message || (exit_code === null ? cause && formatWords(cause) : `exit code ${exit_code}`);
-      const summary = [`attempt ${attempt}`, at && `at ${at}`, ending, condition_error]
+      const summary = [
+        `attempt ${attempt}`,
+        at && `at ${at}`,
+        signal && `${signal.name} in ${signal.program} (PID ${signal.pid})`,
+        ending,
+        condition_error,
+      ]
         .filter(Boolean)
         .join(" · ");
       return [

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sets a breakpoint.
  *
- * @param at {@code before} (the default), {@code running}, {@code after}, {@code failure}, {@code
- *     timeout} or {@code safepoint:LABEL}
+ * @param at {@code before} (the default), {@code running}, {@code signal}, {@code after}, {@code
+ *     failure}, {@code timeout} or {@code safepoint:LABEL}
  * @param condition a CEL expression
  * @param once whether the first hit deletes the breakpoint
  * @param commandId a repeated ID takes effect once

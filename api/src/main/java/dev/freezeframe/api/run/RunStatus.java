@@ -86,10 +86,14 @@ public record RunStatus(
       String at,
       List<Integer> breakpoints,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String conditionError,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Signal signal,
       @Nullable String cause,
       @Nullable Integer exitCode,
       @Nullable String message,
       @Nullable String logTail) {}
+
+  /** The signal that is about to end the process {@code pid}. */
+  public record Signal(String name, int pid, String program) {}
 
   /** A task that has failed and has no retries left. */
   public record Failure(

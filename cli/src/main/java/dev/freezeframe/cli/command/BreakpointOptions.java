@@ -9,7 +9,8 @@ public final class BreakpointOptions {
   @Option(
       names = "--at",
       paramLabel = "LOCATION",
-      description = "before (the default), running, after, failure, timeout or safepoint:LABEL.")
+      description =
+          "before (the default), running, signal, after, failure, timeout or safepoint:LABEL.")
   String location = "before";
 
   @Option(

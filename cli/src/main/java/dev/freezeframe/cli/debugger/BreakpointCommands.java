@@ -32,7 +32,7 @@ final class BreakpointCommands {
         PromptCommand.of(
             "break, b",
             PARAMETERS,
-            "Break at before, running, after, failure, timeout or safepoint:LABEL.",
+            "Break at before, running, signal, after, failure, timeout or safepoint:LABEL.",
             arguments -> setBreakpoint(arguments, "")),
         PromptCommand.of(
             "tbreak", PARAMETERS, "Break once.", arguments -> setBreakpoint(arguments, "--once ")),

@@ -22,7 +22,8 @@ final class CommandCompleter {
   private static final Pattern TASK_PARAMETER = Pattern.compile("TASK|GLOB|SENDER");
   private static final Map<String, List<String>> VALUES_BY_OPTION =
       Map.of(
-          "--at", List.of("before", "running", "after", "failure", "timeout", "safepoint:"),
+          "--at",
+              List.of("before", "running", "signal", "after", "failure", "timeout", "safepoint:"),
           "--state", formatConstants(TaskStatus.values()),
           "--sort", formatConstants(TaskQuery.Sort.values()),
           "--waiting-on", formatConstants(WaitReason.values()));

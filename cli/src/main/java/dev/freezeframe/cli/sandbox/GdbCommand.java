@@ -28,7 +28,8 @@ public final class GdbCommand extends RemoteProgramCommand {
   @Option(
       names = "--pid",
       paramLabel = "PID",
-      description = "A process that inspect lists. Default: the only one without children.")
+      description =
+          "A process that inspect lists. Default: the one at a signal, or the only one without children.")
   @Nullable Integer pid;
 
   @Option(

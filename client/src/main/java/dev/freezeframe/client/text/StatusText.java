@@ -126,6 +126,10 @@ public final class StatusText {
         formatAttempt(hit.task(), hit.attempt())
             + " at "
             + hit.at()
+            + (hit.signal() == null
+                ? ""
+                : " %s in %s (PID %d)"
+                    .formatted(hit.signal().name(), hit.signal().program(), hit.signal().pid()))
             + (hit.conditionError() == null ? "" : " (" + hit.conditionError() + ")");
     return hit.cause() == null
         ? location

@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptFinished;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.CaughtSignal;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.ClockResult;
 import dev.freezeframe.protocol.ControlThread;
@@ -84,6 +85,7 @@ public final class Attempt {
   private final FreezeControl freeze;
   private final BreakpointHold breakpoints;
   private final ReplacedSourceHold replacedSources;
+  private final SignalBreakpoints signals;
   private final DebuggerControl debugger = new DebuggerControl();
   private final ExecutionClock clock;
   private final PhaseClock phases;
@@ -137,6 +139,7 @@ public final class Attempt {
     this.breakpoints =
         new BreakpointHold(
             assignment, context, conditions, this::getConditionValues, this::postEvent);
+    this.signals = new SignalBreakpoints(breakpoints, ports.execution());
     this.clock = new ExecutionClock(thread, context.getTickInterval());
     this.phases = new PhaseClock(thread);
     ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
@@ -300,6 +303,9 @@ public final class Attempt {
       ports.execution().killProcesses();
     }
     updateDebugger();
+    if (sandboxCreated && (stage == Stage.LAUNCHING || stage == Stage.EXECUTING)) {
+      signals.updateCatching();
+    }
     held = !mayAdvance();
     if (!held) {
       advanceStage();
@@ -447,6 +453,7 @@ public final class Attempt {
       case PREPARED -> launchCommand();
       case LAUNCHING -> startCommandIfDue();
       case EXECUTING -> {
+        signals.evaluateReports();
         answerSafepointCalls();
         enforceTimeout();
       }
@@ -718,7 +725,7 @@ public final class Attempt {
     }
   }
 
-  private ConditionEvaluator.Context getConditionValues() {
+  private ConditionEvaluator.Context getConditionValues(Optional<CaughtSignal> signal) {
     OptionalInt exitCode =
         termination.filter(Termination::hasExitCode).stream()
             .mapToInt(Termination::getExitCode)
@@ -728,7 +735,8 @@ public final class Attempt {
         id,
         exitCode,
         clock.getElapsed(),
-        ports.endpoint().getVariables());
+        ports.endpoint().getVariables(),
+        signal);
   }
 
   private void enterStage(Stage next, String reason) {
@@ -833,6 +841,11 @@ public final class Attempt {
     @Override
     public void onBlockedCallsChanged() {
       postEvent(() -> freeze.onBlockedCallsChanged());
+    }
+
+    @Override
+    public void onFatalSignal(CaughtSignal signal, Object key, Runnable release) {
+      postEvent(() -> signals.addReport(signal, key, release));
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Breakpoint;
 import dev.freezeframe.protocol.BreakpointHit;
+import dev.freezeframe.protocol.CaughtSignal;
 import dev.freezeframe.protocol.Location;
 import dev.freezeframe.protocol.TaskGlob;
 import dev.freezeframe.protocol.Termination;
@@ -17,8 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -33,7 +34,7 @@ final class BreakpointHold {
   private final Set<Integer> hitRunningBreakpointIds = new HashSet<>();
   private final AttemptContext context;
   private final ConditionEvaluator conditions;
-  private final Supplier<ConditionEvaluator.Context> conditionValues;
+  private final Function<Optional<CaughtSignal>, ConditionEvaluator.Context> conditionValues;
   private final Executor events;
 
   private Optional<Termination> termination = Optional.empty();
@@ -46,7 +47,7 @@ final class BreakpointHold {
       Assignment assignment,
       AttemptContext context,
       ConditionEvaluator conditions,
-      Supplier<ConditionEvaluator.Context> conditionValues,
+      Function<Optional<CaughtSignal>, ConditionEvaluator.Context> conditionValues,
       Executor events) {
     this.attempt = assignment.getAttempt();
     this.taskName = assignment.getTaskName();
@@ -86,6 +87,22 @@ final class BreakpointHold {
    * @param evaluatedIds the breakpoints already considered at this visit to the location
    */
   boolean evaluateBreakpoints(Predicate<Location> location, Set<Integer> evaluatedIds) {
+    return evaluateBreakpoints(location, evaluatedIds, Optional.empty());
+  }
+
+  /** Like {@link #evaluateBreakpoints(Predicate, Set)}, for the breakpoints at {@code signal}. */
+  boolean evaluateSignal(CaughtSignal signal, Set<Integer> evaluatedIds) {
+    return evaluateBreakpoints(
+        location -> location.getKind() == Location.Kind.SIGNAL, evaluatedIds, Optional.of(signal));
+  }
+
+  boolean hasBreakpoint(Location.Kind kind) {
+    return context.getDirective().getBreakpointsCount() > 0
+        && !findBreakpoints(location -> location.getKind() == kind).isEmpty();
+  }
+
+  private boolean evaluateBreakpoints(
+      Predicate<Location> location, Set<Integer> evaluatedIds, Optional<CaughtSignal> signal) {
     if (isHeld() || evaluating) {
       return false;
     }
@@ -95,11 +112,12 @@ final class BreakpointHold {
       evaluating = true;
       conditions.selectMatching(
           candidates,
-          conditionValues.get(),
+          conditionValues.apply(signal),
           selection ->
-              events.execute(() -> beginHit(selection.breakpoints(), selection.errorsById())));
+              events.execute(
+                  () -> beginHit(selection.breakpoints(), selection.errorsById(), signal)));
     } else if (!candidates.isEmpty()) {
-      beginHit(candidates, Map.of());
+      beginHit(candidates, Map.of(), signal);
     }
     return candidates.isEmpty();
   }
@@ -124,7 +142,10 @@ final class BreakpointHold {
     return found;
   }
 
-  private void beginHit(List<Breakpoint> matching, Map<Integer, String> conditionErrors) {
+  private void beginHit(
+      List<Breakpoint> matching,
+      Map<Integer, String> conditionErrors,
+      Optional<CaughtSignal> signal) {
     evaluating = false;
     if (matching.isEmpty()) {
       return;
@@ -146,6 +167,7 @@ final class BreakpointHold {
       hitRepeatableBreakpointIds.addAll(builder.getBreakpointIdsList());
     }
     builder.putAllConditionErrors(conditionErrors);
+    signal.ifPresent(builder::setSignal);
     termination.ifPresent(builder::setTermination);
     hit = Optional.of(builder.build());
     reportHit();

@@ -2,9 +2,11 @@ package dev.freezeframe.worker.attempt;
 
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Breakpoint;
+import dev.freezeframe.protocol.CaughtSignal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 
@@ -16,7 +18,8 @@ public interface ConditionEvaluator {
       AttemptId attempt,
       OptionalInt exitCode,
       Duration elapsed,
-      Map<String, String> variables) {}
+      Map<String, String> variables,
+      Optional<CaughtSignal> signal) {}
 
   /** {@code errorsById} says why conditions of some {@code breakpoints} could not be evaluated. */
   record Selection(List<Breakpoint> breakpoints, Map<Integer, String> errorsById) {}

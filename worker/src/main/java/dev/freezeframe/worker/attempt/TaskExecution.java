@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.attempt;
 
 import dev.freezeframe.protocol.AttemptResult;
+import dev.freezeframe.protocol.CaughtSignal;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.Termination;
 import java.time.Duration;
@@ -89,6 +90,12 @@ public interface TaskExecution {
     onChecked.run();
   }
 
+  /**
+   * While {@code catches} is true, {@link Listener#onFatalSignal} precedes each crash. It must
+   * follow the callback of {@link #launchCommand}.
+   */
+  default void setCatchesSignals(boolean catches) {}
+
   /** Kills every process, stopped or not, and keeps the files. */
   void killProcesses();
 
@@ -160,6 +167,13 @@ public interface TaskExecution {
 
     /** Reports a change of {@link TaskExecution#describeBlockedCalls}. */
     void onBlockedCallsChanged();
+
+    /**
+     * Reports a thread that waits for {@code release} before {@code signal} ends its process. After
+     * a stop it is reported again, with an equal {@code key}, and the earlier release has no
+     * effect.
+     */
+    void onFatalSignal(CaughtSignal signal, Object key, Runnable release);
 
     /** Registers {@code step}, or revokes it unless the attempt is frozen in mid-execution. */
     void onDebuggerRequested(DebuggerStep step);

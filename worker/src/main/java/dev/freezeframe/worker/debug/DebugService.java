@@ -117,7 +117,7 @@ public final class DebugService {
   /** The first frame makes the leader commit the step, so every check precedes it. */
   private int runGdb(ExecRequest request, Sandbox sandbox, ExecSession session, OutputStream output)
       throws IOException, InterruptedException {
-    var process = DebuggedProcess.selectProcess(sandbox, request.getGdb().getPid());
+    var process = DebuggedProcess.selectProcess(sandbox, request.getGdb());
     sandbox.waitForBlockedCalls(ExecSession.BLOCKED_CALL_TIMEOUT);
     GdbProgram.checkInstallation(sandbox);
     var step = new DebuggerStep(new Epoch(request.getGdb().getStepEpoch()));

@@ -1,9 +1,12 @@
 package dev.freezeframe.worker.debug;
 
+import dev.freezeframe.protocol.GdbSettings;
+import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxProcess;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -12,13 +15,17 @@ import java.util.stream.Collectors;
  *
  * @param pid as the worker sees it
  * @param taskPid as the task sees it
+ * @param taskThreadId the thread to select, as the task sees it
  */
-record DebuggedProcess(int pid, int taskPid) {
+record DebuggedProcess(int pid, int taskPid, OptionalInt taskThreadId) {
   private static final int MAX_LISTED_COUNT = 20;
   private static final int MAX_COMMAND_LENGTH = 100;
 
-  /** Selects {@code requestedPid} unless that is 0, and otherwise the only one without children. */
-  static DebuggedProcess selectProcess(Sandbox sandbox, int requestedPid) throws IOException {
+  /**
+   * Selects the process that {@code settings} name, and otherwise the only one without children.
+   */
+  static DebuggedProcess selectProcess(Sandbox sandbox, GdbSettings settings) throws IOException {
+    int requestedPid = settings.getPid();
     List<SandboxProcess> processes =
         sandbox.listProcesses().stream().filter(process -> process.state() != 'Z').toList();
     if (processes.isEmpty()) {
@@ -49,11 +56,13 @@ record DebuggedProcess(int pid, int taskPid) {
           "process %d waits in the kernel, for its vfork child or for a disk, and cannot be traced; resume and pause the run"
               .formatted(pid));
     }
+    var pids = new NamespacePids(processes.getFirst().pid());
     return new DebuggedProcess(
         pid,
-        new NamespacePids(processes.getFirst().pid())
-            .findTaskPid(pid)
-            .orElseThrow(() -> new IOException("process " + pid + " has exited")));
+        pids.findTaskPid(pid).orElseThrow(() -> new IOException("process " + pid + " has exited")),
+        ProcessTable.listThreadIds(pid).contains(settings.getThreadId())
+            ? pids.findTaskPid(settings.getThreadId())
+            : OptionalInt.empty());
   }
 
   private static String describeProcess(SandboxProcess process) {

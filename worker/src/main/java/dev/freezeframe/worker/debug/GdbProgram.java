@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 
 /**
  * A gdb that controls a task during a {@link DebuggerStep}. gdb traces one process. Its script
@@ -37,6 +38,8 @@ final class GdbProgram implements SessionProgram {
   /** The task's environment could preload libraries into gdb or misconfigure its Python. */
   private static final String GDB =
       "env -i PATH=\"$PATH:/usr/bin\" TERM=\"${TERM-dumb}\" HOME=/ LC_ALL=C.UTF-8 gdb -nx -q ";
+
+  private static final Pattern DAP_OPTION = Pattern.compile("(--?i\\w*=)?dap");
 
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(30);
 
@@ -98,8 +101,14 @@ final class GdbProgram implements SessionProgram {
   public AttachedCommand startCommand(StandardStreams streams, String launchPrefix)
       throws IOException {
     List<String> words = new ArrayList<>();
-    words.addAll(List.of("-p", Integer.toString(process.taskPid())));
-    words.addAll(List.of("-ex", "python exec(bytes.fromhex('" + readScriptAsHex() + "'))"));
+    words.addAll(List.of("-iex", "python exec(bytes.fromhex('" + readScriptAsHex() + "'))"));
+    String target =
+        "TaskTarget(%d, %d)".formatted(process.taskPid(), process.taskThreadId().orElse(0));
+    words.addAll(List.of("-iex", "python " + target));
+    // An editor attaches with a request of its own.
+    if (arguments.stream().noneMatch(DAP_OPTION.asMatchPredicate())) {
+      words.addAll(List.of("-ex", "target remote"));
+    }
     words.addAll(arguments);
     AttachedCommand command =
         sandbox.attachCommand(

@@ -14,6 +14,7 @@ import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxProcess;
 import dev.freezeframe.worker.sandbox.StandardStreams;
+import dev.freezeframe.worker.tracer.TaskThread;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -75,6 +76,23 @@ final class StackCollector {
           examineProcess(process, pids).setPid(process.pid()).setCommand(process.commandLine()));
     }
     return stacks.build();
+  }
+
+  /** Returns the stacks of a process, without those of its other threads than {@code thread}. */
+  ProcessStacks collectThread(TaskThread thread) throws IOException {
+    var pids =
+        new NamespacePids(
+            sandbox.listProcesses().stream()
+                .findFirst()
+                .map(SandboxProcess::pid)
+                .orElse(thread.pid()));
+    int taskThreadId = pids.findTaskPid(thread.threadId()).orElse(0);
+    ProcessStacks.Builder stacks = readProcess(thread.pid(), pids);
+    List<ThreadStack> selected =
+        stacks.getThreadsList().stream()
+            .filter(stack -> stack.getThreadId() == taskThreadId)
+            .toList();
+    return stacks.clearThreads().addAllThreads(selected).build();
   }
 
   private ProcessStacks.Builder examineProcess(SandboxProcess process, NamespacePids pids)

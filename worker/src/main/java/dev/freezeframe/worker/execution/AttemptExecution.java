@@ -4,6 +4,7 @@ import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.attempt.DebuggerStep;
 import dev.freezeframe.worker.attempt.TaskExecution;
+import dev.freezeframe.worker.debug.CrashReporter;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxExit;
 import dev.freezeframe.worker.sandbox.StopListener;
@@ -197,6 +198,22 @@ final class AttemptExecution implements TaskExecution {
           steps.guardSources(paths, onAccess);
           onChecked.run();
         });
+  }
+
+  @Override
+  public void setCatchesSignals(boolean catches) {
+    Sandbox launched = sandbox.orElseThrow();
+    if (!catches) {
+      launched.getSignalCatcher().disable();
+      return;
+    }
+    var reporter = new CrashReporter(launched);
+    launched
+        .getSignalCatcher()
+        .enable(
+            signal ->
+                listener.onFatalSignal(
+                    signal.describeSignal(), signal, () -> reporter.releaseSignal(signal)));
   }
 
   @Override

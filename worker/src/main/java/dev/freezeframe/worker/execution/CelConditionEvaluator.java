@@ -55,7 +55,7 @@ public final class CelConditionEvaluator implements ConditionEvaluator {
                     context.variables(),
                     sandboxFinder
                         .apply(context.attempt())
-                        .<AttemptProbe>map(SandboxReader::new)
+                        .<AttemptProbe>map(sandbox -> new SandboxReader(sandbox, context.signal()))
                         .orElse(AttemptProbe.NONE))) {
           matching.add(breakpoint);
         }

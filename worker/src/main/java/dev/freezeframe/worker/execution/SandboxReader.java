@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.freezeframe.condition.AttemptProbe;
+import dev.freezeframe.protocol.CaughtSignal;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ThreadStatus;
 import dev.freezeframe.worker.sandbox.Sandbox;
@@ -15,11 +16,12 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Reads the log, the outputs and the memory use of a sandbox for a breakpoint's condition. */
-record SandboxReader(Sandbox sandbox) implements AttemptProbe {
+record SandboxReader(Sandbox sandbox, Optional<CaughtSignal> signal) implements AttemptProbe {
   private static final int MAX_LOG_BYTES = 1 << 20;
 
   @Override
@@ -71,6 +73,16 @@ record SandboxReader(Sandbox sandbox) implements AttemptProbe {
                     .resolve(mount.subdirectory())
                     .resolve(mount.target().relativize(path)))
         .orElse(path);
+  }
+
+  @Override
+  public Optional<String> findSignal() {
+    return signal.map(CaughtSignal::getName);
+  }
+
+  @Override
+  public Optional<String> findProgram() {
+    return signal.map(CaughtSignal::getProgram);
   }
 
   @Override

@@ -155,6 +155,9 @@ final class ProcessTree {
     List<TrackedThread> threads = addThreads(process, threadIds);
     if (!isLeftToDebugger.test(process.pid)) {
       threads.reversed().forEach(this::trySeize);
+    } else if (tracees.getWatch().mayHaveThreads()) {
+      // Only a held thread can be detached for the debugger.
+      threads.forEach(thread -> thread.tracee = tracees.adoptThread(thread.id));
     }
   }
 

@@ -120,6 +120,7 @@ public final class TaskFreezer implements Closeable {
               pollDelayNanos = 0;
               if (currentStop.isEmpty()) {
                 currentStop = Optional.of(createStop());
+                tracees.getWatch().deferCaughtSignals();
                 hooks.beforeStop();
               }
               return true;
@@ -261,6 +262,23 @@ public final class TaskFreezer implements Closeable {
         });
   }
 
+  /** Returns whether the tracer thread may trace threads that execute. */
+  public boolean mayWatchThreads() {
+    return tracees.getWatch().mayHaveThreads();
+  }
+
+  /** Makes the tracer thread of such a task turn to its requests at once. */
+  public void wakeTracer() {
+    tracees.getWatch().wakeUp();
+  }
+
+  /**
+   * Releases the threads that an action has stopped in a running task. Only an action may call it.
+   */
+  public void resumeHeldThreads() {
+    tracees.resumeThreads(thawCount);
+  }
+
   /** See {@link TraceeSet#findInterruption}. */
   public Optional<String> findInterruption() {
     return tracees.findInterruption();
@@ -383,13 +401,18 @@ public final class TaskFreezer implements Closeable {
   private long advanceRunningTask() {
     tracees.restorePriorities();
     if (tracees.isEmpty()) {
-      return Long.MAX_VALUE;
+      return mayWatchThreads() && tracees.getWatch().handleNextEvent(VERIFICATION_INTERVAL)
+          ? 0
+          : Long.MAX_VALUE;
     }
     if (tracees.pollEvents()) {
       pollDelayNanos = 0;
     }
     tracees.resumeThreads(thawCount);
-    return increasePollDelay();
+    long delayNanos = increasePollDelay();
+    return mayWatchThreads() && tracees.getWatch().handleNextEvent(Duration.ofNanos(delayNanos))
+        ? 0
+        : delayNanos;
   }
 
   private long advanceStop(Stop stop, Listener currentListener) throws IOException {

@@ -13,6 +13,12 @@ public final class AttachmentCounter {
           SystemCall.PTRACE.getNumber(), 0, List.of(PTRACE_ATTACH, PTRACE_SEIZE));
 
   private final AtomicLong requestCount = new AtomicLong();
+  private volatile Runnable requestListener = () -> {};
+
+  /** Each request waits for {@code listener} before it counts. */
+  public void setRequestListener(Runnable listener) {
+    requestListener = listener;
+  }
 
   /** Each request counts before it executes, if a filter reports it. */
   public long getRequestCount() {
@@ -21,6 +27,7 @@ public final class AttachmentCounter {
 
   void inspectCall(SeccompListener listener) {
     if (listener.getNumber() == RULE.number() && listener.hasNativeArchitecture()) {
+      requestListener.run();
       requestCount.incrementAndGet();
     }
   }

@@ -29,6 +29,8 @@ public final class Ptrace {
   public record Trap(int signal, int code) implements Event {
     private static final int SIGTRAP = 5;
     private static final int SYSTEM_CALL_CODE = SIGTRAP | 0x80;
+    private static final int PTRACE_EVENT_FORK = 1;
+    private static final int PTRACE_EVENT_EXEC = 4;
     private static final int PTRACE_EVENT_STOP = 128;
 
     /** Returns whether the tracee enters or leaves a system call. */
@@ -43,7 +45,16 @@ public final class Ptrace {
 
     /** Returns the signal that the tracee was about to receive, or 0. */
     public int getDequeuedSignal() {
-      return isSystemCall() || isEventStop() ? 0 : signal;
+      return isSystemCall() || isEventStop() || isProcessEvent() ? 0 : signal;
+    }
+
+    /** Returns whether the tracee is inside a fork, vfork, clone or exec. */
+    public boolean isProcessEvent() {
+      return signal == SIGTRAP && code >> 8 >= PTRACE_EVENT_FORK && code >> 8 <= PTRACE_EVENT_EXEC;
+    }
+
+    public boolean isExec() {
+      return isProcessEvent() && code >> 8 == PTRACE_EVENT_EXEC;
     }
 
     private boolean isEventStop() {
@@ -51,20 +62,34 @@ public final class Ptrace {
     }
   }
 
+  /** An event of the tracee {@code threadId}. */
+  public record ThreadEvent(int threadId, Event event) {}
+
   public static final int CALL_NUMBER = SystemCall.PTRACE.getNumber();
 
+  private static final int PTRACE_CONT = 7;
   private static final int PTRACE_GETREGS = 12;
   private static final int PTRACE_SETREGS = 13;
   private static final int PTRACE_DETACH = 17;
   private static final int PTRACE_SYSCALL = 24;
+  private static final int PTRACE_SETOPTIONS = 0x4200;
   private static final int PTRACE_GETSIGINFO = 0x4202;
   private static final int PTRACE_SEIZE = 0x4206;
   private static final int PTRACE_INTERRUPT = 0x4207;
+  private static final int PTRACE_LISTEN = 0x4208;
   private static final int PTRACE_O_TRACESYSGOOD = 1;
   private static final int PTRACE_O_EXITKILL = 1 << 20;
+  private static final int OPTIONS = PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL;
 
+  /**
+   * Adds {@code PTRACE_O_TRACEFORK}, {@code TRACEVFORK}, {@code TRACECLONE} and {@code TRACEEXEC}.
+   */
+  private static final int FOLLOWING_OPTIONS = OPTIONS | 0x1e;
+
+  private static final int P_ALL = 0;
   private static final int P_PID = 1;
   private static final int WNOHANG = 1;
+  private static final int WSTOPPED = 2;
   private static final int WEXITED = 4;
   private static final int WNOWAIT = 0x1000000;
 
@@ -81,6 +106,7 @@ public final class Ptrace {
   private static final long WORKER_PID = ProcessHandle.current().pid();
   private static final int SIGNAL_INFO_BYTES = 128;
   private static final int CODE_OFFSET = 8;
+  private static final int PID_OFFSET = 16;
   private static final int STATUS_OFFSET = 24;
 
   private final Arena arena = Arena.ofAuto();
@@ -96,8 +122,51 @@ public final class Ptrace {
    * Returns false if the thread has exited, has a tracer or may not be traced. Blocks while it is
    * inside exec, and until a thread in a signal stop has had a CPU.
    */
-  public boolean trySeize(int threadId) {
-    return sendRequest(PTRACE_SEIZE, threadId, PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL);
+  public boolean trySeize(int threadId, boolean followsChildren) {
+    return sendRequest(PTRACE_SEIZE, threadId, followsChildren ? FOLLOWING_OPTIONS : OPTIONS);
+  }
+
+  /**
+   * Makes the kernel trace what a held tracee starts, and report its {@link Trap#isProcessEvent}s.
+   */
+  public void followChildren(int threadId) {
+    sendRequest(PTRACE_SETOPTIONS, threadId, FOLLOWING_OPTIONS);
+  }
+
+  /** Delivers {@code signal} unless it is 0. */
+  public void continueThread(int threadId, int signal) {
+    sendRequest(PTRACE_CONT, threadId, signal);
+  }
+
+  /** Like {@link #continueThread}, but the tracee traps before it returns to user mode. */
+  public void trapAgain(int threadId, int signal) {
+    tryInterrupt(threadId);
+    continueThread(threadId, signal);
+  }
+
+  /** The tracee traps again at a SIGCONT or an interrupt. */
+  public void keepInGroupStop(int threadId) {
+    sendRequest(PTRACE_LISTEN, threadId, 0);
+  }
+
+  /** Removes the wait status of a trap, and leaves that of an exit. */
+  public void consumeTrap(int threadId) {
+    tryWait(threadId, WSTOPPED | WNOHANG | WALL | WNOTHREAD);
+  }
+
+  /** Like {@link #waitForEvent}, for all tracees. Returns at once if there is none. */
+  public Optional<ThreadEvent> waitForAnyEvent() {
+    if (SystemCall.WAITID.tryInvokeOnce(P_ALL, 0, signalInfo.address(), EVENT_OPTIONS, 0) != 0) {
+      return Optional.empty();
+    }
+    int threadId = signalInfo.get(JAVA_INT, PID_OFFSET);
+    return decodeEvent(threadId).map(event -> new ThreadEvent(threadId, event));
+  }
+
+  public boolean hasTracees() {
+    return SystemCall.WAITID.tryInvokeOnce(
+            P_ALL, 0, signalInfo.address(), EVENT_OPTIONS | WNOHANG, 0)
+        == 0;
   }
 
   /**

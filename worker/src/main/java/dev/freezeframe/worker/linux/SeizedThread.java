@@ -85,7 +85,9 @@ public final class SeizedThread {
     ANY_TRACEE,
     BLOCKING,
     /** The exit of a main thread is reported only after the caller has reaped the other threads. */
-    POLLING
+    POLLING,
+    /** Like {@link #POLLING}, for a caller whose other tracees execute, and so can exit. */
+    REAPING
   }
 
   private final MemorySegment buffer = BUFFER.get();
@@ -119,6 +121,15 @@ public final class SeizedThread {
    */
   public static SeizedThread borrowThread(int threadId, boolean leadsOtherThreads) {
     return new SeizedThread(threadId, leadsOtherThreads ? WaitMode.POLLING : WaitMode.BLOCKING);
+  }
+
+  /**
+   * Interrupts a running tracee of the calling thread, unless it is none. The caller continues it.
+   */
+  public static Optional<SeizedThread> tryInterruptTracee(int threadId, boolean leadsOtherThreads) {
+    var thread =
+        new SeizedThread(threadId, leadsOtherThreads ? WaitMode.REAPING : WaitMode.BLOCKING);
+    return Optional.of(thread).filter(SeizedThread::tryRepeatInterrupt);
   }
 
   public int getThreadId() {
@@ -213,12 +224,19 @@ public final class SeizedThread {
 
   @SuppressWarnings("ThreadPriorityCheck") // The tracee can be waiting for this CPU.
   public Stop waitForStop() throws ErrnoException {
-    int options = WSTOPPED | WEXITED | WNOWAIT | (waitMode == WaitMode.POLLING ? WNOHANG : 0);
+    int options =
+        WSTOPPED
+            | WEXITED
+            | WNOWAIT
+            | (waitMode == WaitMode.POLLING || waitMode == WaitMode.REAPING ? WNOHANG : 0);
     for (int pollCount = 0; !tryWait(options); pollCount++) {
       if (pollCount < MAX_YIELD_COUNT) {
         Thread.yield();
       } else {
         LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+        if (waitMode == WaitMode.REAPING) {
+          reapOtherThreads();
+        }
       }
     }
     threadId = buffer.get(JAVA_INT, PID_OFFSET);
@@ -325,6 +343,13 @@ public final class SeizedThread {
   public void writeSignalMask(long signalMask) throws ErrnoException {
     buffer.set(JAVA_LONG, 0, signalMask);
     sendRequest(PTRACE_SETSIGMASK, Long.BYTES, buffer.address());
+  }
+
+  private void reapOtherThreads() {
+    var reaper = new Ptrace();
+    ProcessTable.listThreadIds(threadId).stream()
+        .filter(id -> id != threadId)
+        .forEach(reaper::tryReapExited);
   }
 
   private boolean tryWait(int options) throws ErrnoException {

@@ -13,6 +13,8 @@ public enum Signal {
   STOP(19),
   URGENT(23);
 
+  private static final int SIGWINCH = 28;
+
   private final int number;
 
   Signal(int number) {
@@ -44,6 +46,15 @@ public enum Signal {
 
   /** Returns false if the thread is gone or the signal is not permitted. */
   public boolean sendToThread(int pid, int threadId) {
+    return sendToThread(pid, threadId, number);
+  }
+
+  /** Returns whether the signal {@code number} is SIGCHLD, SIGURG or SIGWINCH. */
+  public static boolean isIgnoredByDefault(int number) {
+    return number == CHILD.number || number == URGENT.number || number == SIGWINCH;
+  }
+
+  public static boolean sendToThread(int pid, int threadId, int number) {
     return SystemCall.TGKILL.tryInvokeFast(pid, threadId, number, 0, 0) == 0;
   }
 }

@@ -43,6 +43,7 @@ final class LinuxSandbox implements Sandbox {
   private final DiscardControl discards;
   private final HeldCallStop heldCallStop;
   private final StallMonitor stalls;
+  private final SignalWatchControl signals;
   private final DebuggerStops debuggerStops = new DebuggerStops();
   private volatile Optional<StopRequest> stopRequest = Optional.empty();
 
@@ -84,6 +85,7 @@ final class LinuxSandbox implements Sandbox {
     discards = new DiscardControl(this, supervisor.getLoop(), delays);
     heldCallStop = new HeldCallStop(this, supervisor.getLoop(), delays);
     stalls = new StallMonitor(delays, time, outputFiles.log());
+    signals = new SignalWatchControl(this, freezer, attachments, time, outputFiles.log());
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 
@@ -254,6 +256,11 @@ final class LinuxSandbox implements Sandbox {
   }
 
   @Override
+  public SignalCatcher getSignalCatcher() {
+    return signals;
+  }
+
+  @Override
   public void flushLog() {
     outputFiles.log().flush();
   }
@@ -361,8 +368,14 @@ final class LinuxSandbox implements Sandbox {
 
   /** Returns whether the clock offset is in effect. Otherwise the start is tried again later. */
   private boolean tryPrepareClock() {
-    if (clockPreparation.isEmpty() && clockOffset.compareTo(VirtualTime.ACTIVATION_THRESHOLD) > 0) {
-      clockPreparation = Optional.of(hooks.inheritClockOffset(clockOffset));
+    boolean needsOffset = clockOffset.compareTo(VirtualTime.ACTIVATION_THRESHOLD) > 0;
+    if (clockPreparation.isEmpty() && (needsOffset || signals.isEnabled())) {
+      // A watch begins with a thaw, and learns of the task's own tracers from the filter.
+      clockPreparation =
+          Optional.of(
+              hooks.prepareShell(
+                  Optional.of(needsOffset ? clockOffset : Duration.ZERO)
+                      .filter(_ -> needsOffset || !signals.hasFilter())));
       var _ =
           clockPreparation
               .get()
@@ -403,6 +416,7 @@ final class LinuxSandbox implements Sandbox {
                         .submitAction(
                             () -> {
                               pendingThawCount--;
+                              signals.beginWatch();
                               reportThaw();
                             }));
   }
@@ -429,7 +443,7 @@ final class LinuxSandbox implements Sandbox {
   }
 
   /** Thread-safe. */
-  private void recordLeak(Disturbance leak) {
+  void recordLeak(Disturbance leak) {
     delays.recordLeak(leak);
     supervisor.getLoop().submitAction(discards::discardIfDue);
   }
@@ -446,6 +460,10 @@ final class LinuxSandbox implements Sandbox {
 
   SandboxLifecycle getLifecycle() {
     return lifecycle;
+  }
+
+  void submitAction(Runnable action) {
+    supervisor.getLoop().submitAction(action::run);
   }
 
   private void recordInterruption() {

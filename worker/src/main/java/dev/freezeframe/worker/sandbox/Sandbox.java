@@ -119,6 +119,8 @@ public interface Sandbox {
 
   SandboxSpecification getSpecification();
 
+  SignalCatcher getSignalCatcher();
+
   /** Blocks until the log file holds everything that the processes have written so far. */
   void flushLog();
 

@@ -70,6 +70,9 @@ final class SandboxLifecycle {
   /** What the sandbox reports if the worker kills it. */
   private SandboxExit killedExit = new SandboxExit.Signaled(Signal.KILL.getNumber());
 
+  /** 0 unless the main process has yet to be reaped, which follows its removal from the others. */
+  private volatile int mainPid;
+
   private boolean killRequested;
   private boolean killedByWatchdog;
 
@@ -93,6 +96,11 @@ final class SandboxLifecycle {
   /** Thread-safe. */
   Phase getPhase() {
     return phase;
+  }
+
+  /** Returns whether {@code pid} is the main process, until that is reaped. Thread-safe. */
+  boolean isMainProcess(int pid) {
+    return mainPid == pid;
   }
 
   boolean isKillRequested() {
@@ -196,6 +204,7 @@ final class SandboxLifecycle {
       return;
     }
     ChildProcess main = result.main();
+    mainPid = main.getPid();
     processes =
         Optional.of(new Processes(Optional.of(main), result.init(), result.parent(), scope));
     changePhase(Phase.READY);
@@ -260,6 +269,7 @@ final class SandboxLifecycle {
         Optional.of(
             new Processes(Optional.empty(), current.init(), current.parent(), current.scope()));
     WaitStatus status = main.reap();
+    mainPid = 0;
     if (killRequested) {
       // Even if the shell has succeeded, the kill may have interrupted a background process.
       killRemainingProcesses(killedExit);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -72,10 +73,10 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   }
 
   /**
-   * Stops the shell of a command that has not started, sets back its clocks and thaws it.
-   * Thread-safe.
+   * Stops the shell of a command that has not started, sets back its clocks by {@code offset} if
+   * that is present, and thaws it. Thread-safe.
    */
-  CompletableFuture<Boolean> inheritClockOffset(Duration offset) {
+  CompletableFuture<Boolean> prepareShell(Optional<Duration> offset) {
     var stopped = new CompletableFuture<Boolean>();
     TaskFreezer.Listener listener =
         new TaskFreezer.Listener() {
@@ -94,7 +95,11 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
         .get()
         .requestStop(listener)
         .thenCompose(_ -> stopped)
-        .thenCompose(_ -> freezer.get().submitAction(false, _ -> applyClockOffset(offset)))
+        .thenCompose(
+            _ ->
+                freezer
+                    .get()
+                    .submitAction(false, _ -> offset.map(this::applyClockOffset).orElse(false)))
         .thenCompose(_ -> freezer.get().prepareThaw())
         .thenCompose(_ -> freezer.get().thaw());
   }
@@ -103,6 +108,29 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
     suspendTimers(stoppedTask.orElseThrow());
     time.inheritOffset(offset);
     return true;
+  }
+
+  @Override
+  public boolean tryRunForWatchedThread(int threadId, BooleanSupplier action) {
+    if (!freezer.get().mayWatchThreads()) {
+      return false;
+    }
+    CompletableFuture<Boolean> result =
+        freezer
+            .get()
+            .submitAction(
+                false,
+                runningTracees ->
+                    !freezer.get().isStopped()
+                        && runningTracees.findTracee(threadId).isEmpty()
+                        && action.getAsBoolean());
+    freezer.get().wakeTracer();
+    return result.join();
+  }
+
+  @Override
+  public void afterWatchedExec(int pid) {
+    time.patchNewProgram(pid);
   }
 
   @Override

@@ -59,12 +59,16 @@ final class CallTranslator {
     }
   }
 
+  void patchNewProgram(SeizedThread thread) throws IOException {
+    Vdso vdso = Vdso.locateVdso(image, thread.getThreadId());
+    vdso.applyPatch(thread);
+    vdso.writeClock(thread, clock);
+  }
+
   private void translateExec(SeccompCall call, SeizedThread thread) throws IOException {
     call.continueCall();
     if (thread.waitForStop() == SeizedThread.Stop.EXEC) {
-      Vdso vdso = Vdso.locateVdso(image, thread.getThreadId());
-      vdso.applyPatch(thread);
-      vdso.writeClock(thread, clock);
+      patchNewProgram(thread);
       return;
     }
     Registers registers = thread.readRegisters();

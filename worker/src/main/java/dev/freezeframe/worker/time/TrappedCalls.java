@@ -1,5 +1,6 @@
 package dev.freezeframe.worker.time;
 
+import dev.freezeframe.worker.linux.Ptrace;
 import dev.freezeframe.worker.linux.SeccompCall;
 import dev.freezeframe.worker.linux.SeizedThread;
 import dev.freezeframe.worker.linux.ThreadStatus;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Answers the {@link TimeCall}s of a task whose virtual time is active. A listener can change
@@ -34,6 +36,7 @@ final class TrappedCalls {
   private final StatSites statSites;
   private final CallTranslator translator;
   private final Leaks leaks;
+  private final Supplier<VirtualTime.Tracer> tracer;
   private final SteppedProcesses steppedProcesses;
 
   private final RetainedThreads retainedThreads;
@@ -48,7 +51,9 @@ final class TrappedCalls {
       VirtualClock clock,
       RetainedThreads retainedThreads,
       SteppedProcesses steppedProcesses,
+      Supplier<VirtualTime.Tracer> tracer,
       Leaks leaks) {
+    this.tracer = tracer;
     this.steppedProcesses = steppedProcesses;
     this.retainedThreads = retainedThreads;
     this.image = image;
@@ -141,7 +146,7 @@ final class TrappedCalls {
     if (steppedProcesses.isExemptCall(kind, threadId) || !needsTranslation(kind, call)) {
       return false;
     }
-    Optional<SeizedThread> thread = seizeCaller(call);
+    Optional<SeizedThread> thread = seizeCaller(kind, call);
     if (thread.isPresent()) {
       try {
         // An exec in another thread kills a main thread, and takes over its ID.
@@ -164,6 +169,49 @@ final class TrappedCalls {
       }
     }
     return true;
+  }
+
+  void patchNewProgram(SeizedThread thread) throws IOException {
+    translator.patchNewProgram(thread);
+  }
+
+  /** Runs on the task's tracer thread, and returns false unless that traces the caller. */
+  private boolean tryTranslateWatchedCall(TimeCall kind, SeccompCall call) {
+    int threadId = call.getThreadId();
+    try {
+      ThreadStatus status = TaskAccess.readStatus(threadId);
+      if (status.getNumber("TracerPid") != SeizedThread.getTracerId()) {
+        return false;
+      }
+      // The tracer gets an event after an exec, and then calls patchNewProgram.
+      if (kind != TimeCall.EXECVE && kind != TimeCall.EXECVEAT && call.isPending()) {
+        boolean leadsOtherThreads =
+            status.getNumber("Tgid") == threadId && status.getNumber("Threads") > 1;
+        Optional<SeizedThread> thread =
+            SeizedThread.tryInterruptTracee(threadId, leadsOtherThreads);
+        if (thread.isPresent()) {
+          translateWatchedCall(kind, call, thread.get());
+        }
+      }
+    } catch (IOException e) {
+      leaks.reportFailure(threadId, e);
+    }
+    call.continueCall();
+    return true;
+  }
+
+  private void translateWatchedCall(TimeCall kind, SeccompCall call, SeizedThread thread)
+      throws IOException {
+    try {
+      translator.translateCall(kind, call, thread);
+    } catch (IOException e) {
+      if (call.isPending() || thread.isHeld()) {
+        throw e;
+      }
+    } finally {
+      // The watch continues the thread at that trap.
+      new Ptrace().trapAgain(thread.getThreadId(), 0);
+    }
   }
 
   /** The successor can be waiting in a call of its own, which has to be aborted for it to stop. */
@@ -203,8 +251,11 @@ final class TrappedCalls {
     };
   }
 
-  /** Returns nothing if the thread is being stopped, in which case it repeats the call later. */
-  private Optional<SeizedThread> seizeCaller(SeccompCall call) throws IOException {
+  /**
+   * Returns nothing if the call has been answered, by its translation or so that it repeats after a
+   * stop.
+   */
+  private Optional<SeizedThread> seizeCaller(TimeCall kind, SeccompCall call) throws IOException {
     int threadId = call.getThreadId();
     long startNanos = System.nanoTime();
     int refusalCount = 0;
@@ -213,6 +264,11 @@ final class TrappedCalls {
         Optional<SeizedThread> thread = SeizedThread.tryInterrupt(threadId);
         if (thread.isPresent()) {
           return thread;
+        }
+        if (tracer
+            .get()
+            .tryRunForWatchedThread(threadId, () -> tryTranslateWatchedCall(kind, call))) {
+          return Optional.empty();
         }
         ThreadStatus status = TaskAccess.readStatus(threadId);
         int tracerId = status.getNumber("TracerPid");

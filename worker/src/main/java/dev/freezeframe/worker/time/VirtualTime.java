@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -49,6 +50,12 @@ public final class VirtualTime {
      * be traced. Thread-safe.
      */
     CompletableFuture<Boolean> interruptThread(int pid, int threadId);
+
+    /**
+     * Runs {@code action} on the tracer thread if that may be watching the running thread {@code
+     * threadId} for signals, and returns its result, or else false. Thread-safe.
+     */
+    boolean tryRunForWatchedThread(int threadId, BooleanSupplier action);
 
     /** Lets a held thread get a CPU promptly for an injected call. */
     void raisePriority(int pid, int threadId);
@@ -90,7 +97,9 @@ public final class VirtualTime {
   }
 
   private Parts createParts(VirtualTimeService.Support support, AttachmentCounter attachments) {
-    var calls = new TrappedCalls(support.image(), clock, retainedThreads, steppedProcesses, leaks);
+    var calls =
+        new TrappedCalls(
+            support.image(), clock, retainedThreads, steppedProcesses, this::getTracer, leaks);
     var filter = new TaskFilter(support.pool(), calls, attachments, leaks);
     return new Parts(
         calls,
@@ -402,6 +411,17 @@ public final class VirtualTime {
       waits.releaseThread(pid, SeizedThread.borrowThread(threadId, false));
     } catch (IOException e) {
       leaks.reportFailure(threadId, e);
+    }
+  }
+
+  /** Puts the new program of the held process {@code pid} under virtual time, if that is active. */
+  public void patchNewProgram(int pid) {
+    try {
+      if (active) {
+        parts.orElseThrow().calls().patchNewProgram(SeizedThread.borrowThread(pid, false));
+      }
+    } catch (IOException e) {
+      leaks.reportFailure(pid, e);
     }
   }
 

@@ -58,6 +58,9 @@ public interface StopHooks {
   /** The thaw has sent SIGCONT to {@code signaledPids}, and has yet to release any held thread. */
   default void afterContinue(StoppedTask task, List<Integer> signaledPids) {}
 
+  /** The held process {@code pid}, which a {@link SignalWatch} traces, has a new program. */
+  default void afterWatchedExec(int pid) {}
+
   /** The tracer thread is about to exit. */
   default void afterClose() {}
 

@@ -22,6 +22,7 @@ public final class Tracee {
       Ptrace ptrace,
       ProcessTable table,
       CallJudge judge,
+      SignalWatch watch,
       OpenCompletions completions,
       StopHooks hooks,
       BiConsumer<TaskThread, String> interruptionListener) {
@@ -170,11 +171,13 @@ public final class Tracee {
   private void handleTrap(Trap trap) {
     resolved = false;
     if (!(state instanceof Completing(String callName, Registers original, boolean entered))) {
-      state = new Held(trap);
-      context.hooks().afterTrap(thread);
+      holdAt(trap);
+      if (isHeld()) {
+        context.hooks().afterTrap(thread);
+      }
     } else if (!trap.isSystemCall()) {
       ptrace.writeRegisters(threadId, original);
-      state = new Held(trap);
+      holdAt(trap);
     } else if (!entered) {
       state = new Completing(callName, original, /* entered= */ true);
       ptrace.resumeThread(threadId, 0);
@@ -189,6 +192,10 @@ public final class Tracee {
       }
       trapAgain(0);
     }
+  }
+
+  private void holdAt(Trap trap) {
+    state = context.watch().tryHandleTrap(thread, trap) ? new Interrupting() : new Held(trap);
   }
 
   /** Returns the registers of a held thread. */
@@ -272,7 +279,7 @@ public final class Tracee {
     int signal = trap.getDequeuedSignal();
     unfinishedCallName = call.map(CallOutcome.Shortened::callName);
     if (call.isEmpty() || original.isEmpty()) {
-      detach();
+      release();
     } else if (reportsStopOfChild(trap)) {
       childSignalDeferred = true;
       trapAgain(0);
@@ -282,7 +289,7 @@ public final class Tracee {
       if (signal == Signal.CONTINUE.getNumber()) {
         reportInterruption(call.get().callName());
       }
-      detach();
+      release();
     } else if (signal != 0 || resumedThawCount != thawCount) {
       if (signal != 0 && signal != Signal.PIPE.getNumber() && threadId != thread.pid()) {
         // The kernel can have diverted another ignored signal, to a thread that may have exited.
@@ -292,7 +299,7 @@ public final class Tracee {
       trapAgain(signal);
     } else if (trap.isGroupStop()) {
       // The task has stopped the process itself.
-      detach();
+      release();
     } else {
       state = new Completing(call.get().callName(), original.get(), /* entered= */ false);
       ptrace.writeRegisters(threadId, call.get().remainder());
@@ -300,20 +307,33 @@ public final class Tracee {
     }
   }
 
-  /** Releases a held thread. */
+  /** Lets a held thread execute, under the {@link SignalWatch} if that is enabled. */
+  private void release() {
+    context.watch().sendDeferredSignal(thread);
+    release(/* mayWatch= */ true);
+  }
+
+  /** Leaves a held thread without a tracer. */
   public void detach() {
+    release(/* mayWatch= */ false);
+  }
+
+  private void release(boolean mayWatch) {
     if (state instanceof Held(Trap trap)) {
-      detachFrom(trap);
+      detachFrom(trap, mayWatch);
       context.completions().closeCompletion(thread);
     }
   }
 
-  private void detachFrom(Trap trap) {
+  private void detachFrom(Trap trap, boolean mayWatch) {
     if (childSignalDeferred) {
       Signal.CHILD.sendToThread(thread.pid(), threadId);
     }
     state =
-        ptrace.tryDetach(threadId, trap.getDequeuedSignal()) ? new Released() : new Interrupting();
+        (mayWatch && context.watch().tryAdoptThread(threadId, trap.getDequeuedSignal()))
+                || ptrace.tryDetach(threadId, trap.getDequeuedSignal())
+            ? new Released()
+            : new Interrupting();
   }
 
   /** Lets a held thread receive {@code signal} unless it is 0, and trap before it executes. */

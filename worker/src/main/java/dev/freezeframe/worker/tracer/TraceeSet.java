@@ -29,6 +29,7 @@ public final class TraceeSet {
   private final ProcessTable table = new ProcessTable();
   private final TracerWaits waits;
   private final AttachmentCounter attachments;
+  private final SignalWatch watch;
   private final Tracee.Context context;
   private final CompletableFuture<String> interruption = new CompletableFuture<>();
 
@@ -47,11 +48,14 @@ public final class TraceeSet {
   public TraceeSet(AttachmentCounter attachments, StopHooks hooks, BooleanSupplier hasRequest) {
     this.attachments = attachments;
     waits = new TracerWaits(ptrace, hasRequest);
+    var judge = new CallJudge(table);
+    watch = new SignalWatch(this, table, waits, judge, hooks);
     context =
         new Tracee.Context(
             ptrace,
             table,
-            new CallJudge(table),
+            judge,
+            watch,
             new OpenCompletions(attachments, this::reportInterruption),
             hooks,
             this::reportInterruptedCall);
@@ -59,6 +63,10 @@ public final class TraceeSet {
 
   public Ptrace getPtrace() {
     return ptrace;
+  }
+
+  public SignalWatch getWatch() {
+    return watch;
   }
 
   public boolean isEmpty() {
@@ -85,7 +93,7 @@ public final class TraceeSet {
       return existing;
     }
     OptionalLong requestCount = OptionalLong.of(attachments.getRequestCount());
-    boolean seized = waits.trySeize(thread);
+    boolean seized = waits.trySeize(thread, /* followsChildren= */ false);
     if (seized && initialRequestCount.isEmpty()) {
       initialRequestCount = requestCount;
     }
@@ -94,6 +102,11 @@ public final class TraceeSet {
       adoptMainThread(thread.pid());
     }
     return tracee;
+  }
+
+  /** Like {@link #seizeThread}, but only for a thread that the {@link SignalWatch} traces. */
+  public Optional<Tracee> adoptThread(TaskThread thread) {
+    return findTracee(thread.threadId()).or(() -> interruptThread(thread));
   }
 
   private Optional<Tracee> interruptThread(TaskThread thread) {
@@ -272,6 +285,9 @@ public final class TraceeSet {
     // A debugger can have taken a thread since the examination.
     checkExpectedRegisters();
     tracees.values().forEach(tracee -> tracee.resume(thawCount));
+    if (watch.mayHaveThreads()) {
+      watch.sendSignalsOfUntracedThreads();
+    }
     tracees.values().removeIf(Tracee::isReleased);
     checkAttachments();
     if (tracees.isEmpty()) {

@@ -67,9 +67,9 @@ final class TracerWaits {
   }
 
   /** See {@link Ptrace#trySeize}. */
-  boolean trySeize(TaskThread thread) {
+  boolean trySeize(TaskThread thread, boolean followsChildren) {
     beginCall(new Seize(thread, System.nanoTime()));
-    boolean seized = ptrace.trySeize(thread.threadId());
+    boolean seized = ptrace.trySeize(thread.threadId(), followsChildren);
     synchronized (seizeLock) {
       currentCall = null;
     }
@@ -85,13 +85,33 @@ final class TracerWaits {
 
   /** Returns nothing if the thread has had no event by {@code deadlineNanos}, or earlier. */
   Optional<Ptrace.Event> waitForEvent(int threadId, long deadlineNanos) {
+    beginWait(deadlineNanos);
+    Optional<Ptrace.Event> event = ptrace.waitForEvent(threadId);
+    currentCall = null;
+    return event;
+  }
+
+  /** Like {@link #waitForEvent}, for all tracees. */
+  Optional<Ptrace.ThreadEvent> waitForAnyEvent(long deadlineNanos) {
+    beginWait(deadlineNanos);
+    Optional<Ptrace.ThreadEvent> event =
+        hasRequest.getAsBoolean() ? Optional.empty() : ptrace.waitForAnyEvent();
+    currentCall = null;
+    return event;
+  }
+
+  /** Thread-safe. */
+  void interruptWait() {
+    if (currentCall instanceof Wait wait) {
+      wait.interrupter().interruptWait();
+    }
+  }
+
+  private void beginWait(long deadlineNanos) {
     if (interrupter == null) {
       interrupter = WaitInterrupter.createForCurrentThread();
     }
     beginCall(new Wait(deadlineNanos, interrupter));
-    Optional<Ptrace.Event> event = ptrace.waitForEvent(threadId);
-    currentCall = null;
-    return event;
   }
 
   /** Returns the thread whose seize is waiting for an exec. Thread-safe. */

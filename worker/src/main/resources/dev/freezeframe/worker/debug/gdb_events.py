@@ -41,11 +41,29 @@ class WorkerConnection:
             self.set_running(False)
 
 
-# The worker keeps a SIGSTOP pending at each stop, so that a detachment stops the process.
-gdb.execute("handle SIGSTOP SIGCONT nostop noprint nopass", to_string=True)
+class TaskTarget(gdb.Command):
+    """Attach to the process that Freezeframe has selected.
+
+    It replaces the command that an editor's request to attach to a target executes.
+    """
+
+    def __init__(self, pid: int, thread_id: int) -> None:
+        super().__init__("target remote", gdb.COMMAND_RUNNING)
+        self.pid = pid
+        self.thread_id = thread_id
+
+    def invoke(self, _argument: str, _from_terminal: bool) -> None:
+        # The worker keeps a SIGSTOP pending at each stop, so that a detachment stops the process.
+        gdb.execute("handle SIGSTOP SIGCONT nostop noprint nopass", to_string=True)
+        gdb.execute(f"attach {self.pid}")
+        for thread in gdb.selected_inferior().threads():
+            if thread.ptid[1] == self.thread_id and thread != gdb.selected_thread():
+                gdb.execute(f"thread {thread.num}")
+        connection = WorkerConnection()
+        gdb.events.cont.connect(lambda _: connection.set_running(True))
+        gdb.events.stop.connect(lambda _: connection.set_running(False))
+        gdb.events.exited.connect(lambda _: connection.set_running(False))
+        gdb.events.inferior_call.connect(connection.handle_call)
+
+
 os.set_inheritable(WORKER_DESCRIPTOR, False)
-connection = WorkerConnection()
-gdb.events.cont.connect(lambda _: connection.set_running(True))
-gdb.events.stop.connect(lambda _: connection.set_running(False))
-gdb.events.exited.connect(lambda _: connection.set_running(False))
-gdb.events.inferior_call.connect(connection.handle_call)

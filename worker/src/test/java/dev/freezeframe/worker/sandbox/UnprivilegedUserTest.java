@@ -75,7 +75,8 @@ class UnprivilegedUserTest {
         "sandbox.SystemCallHandlerTest,sandbox.OrphanedGroupTest",
         "sandbox.SlowStopTest#sparesProcessesThatAreStarvedInTranslatedCalls,"
             + "sandbox.SlowStopTest#sparesStarvedProcessesWhichThenExecuteNothingUntilTheThaw",
-        "debug.DebugTest"
+        "debug.DebugTest",
+        "debug.SignalCatcherTest"
       })
   @Execution(ExecutionMode.CONCURRENT)
   void passesProcessTests(String classNames, @TempDir Path directory) throws Exception {

@@ -50,9 +50,10 @@ public final class BreakpointDocuments {
           case "failure" -> Location.Kind.FAILURE;
           case "timeout" -> Location.Kind.TIMEOUT;
           case "running" -> Location.Kind.RUNNING;
+          case "signal" -> Location.Kind.SIGNAL;
           default ->
               throw ApiException.createInvalidRequest(
-                  "\"at\" must be before, running, after, failure, timeout or safepoint:LABEL, but is \""
+                  "\"at\" must be before, running, signal, after, failure, timeout or safepoint:LABEL, but is \""
                       + at
                       + "\"");
         };

@@ -152,6 +152,10 @@ public final class StatusBuilder {
         BreakpointDocuments.formatLocation(hit.getLocation()),
         hit.getBreakpointIdsList(),
         formatConditionErrors(hit),
+        hit.hasSignal()
+            ? new RunStatus.Signal(
+                hit.getSignal().getName(), hit.getSignal().getPid(), hit.getSignal().getProgram())
+            : null,
         termination.map(Termination::getCause).map(Json::formatEnum).orElse(null),
         findExitCode(hit.getTermination()),
         termination.map(Termination::getMessage).orElse(null),

@@ -17,6 +17,8 @@ import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptStacks;
+import dev.freezeframe.protocol.BreakpointHit;
+import dev.freezeframe.protocol.CaughtSignal;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.ExecFrame;
 import dev.freezeframe.protocol.ExecRequest;
@@ -141,16 +143,21 @@ public final class DebugRoutes implements RouteGroup {
 
   private void serveGdb(ApiExchange exchange) throws IOException, InterruptedException {
     Target target = findTarget(exchange);
-    EpochCommand step =
-        GdbSteps.createStep(
-            exchange,
-            RunReports.readReport(coordinator, target.attempt().getRun()),
-            target.attempt());
+    RunReport report = RunReports.readReport(coordinator, target.attempt().getRun());
+    EpochCommand step = GdbSteps.createStep(exchange, report, target.attempt());
+    CaughtSignal signal =
+        report.run().header().getHitsList().stream()
+            .filter(hit -> hit.getAttempt().equals(target.attempt()))
+            .map(BreakpointHit::getSignal)
+            .findFirst()
+            .orElse(CaughtSignal.getDefaultInstance());
     ExecRequest.Builder request = createExecRequest(exchange, target.attempt()).toBuilder();
     request
         .getGdbBuilder()
         .setStepEpoch(step.getExpectedEpoch() + 1)
-        .setPid((int) exchange.findLongParameter("pid", 1, Integer.MAX_VALUE).orElse(0));
+        .setPid(
+            (int) exchange.findLongParameter("pid", 1, Integer.MAX_VALUE).orElse(signal.getPid()))
+        .setThreadId(signal.getThreadId());
     proxySession(exchange, target, request.build(), Optional.of(step));
   }
 

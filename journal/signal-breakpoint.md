@@ -1,0 +1,34 @@
+# Holding a process at its crash
+
+## Problem
+
+A test that crashed left "Segmentation fault" and nothing else. Only a tracer can hold a process before a fatal signal ends it, and a running task has no tracer, so that its own
+debuggers and virtual time can attach.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Core dumps | Not built. `core_pattern` belongs to the host, and the process would be dead. |
+| A preloaded or injected signal handler | Not built. Static programs miss the first, and runtimes that inspect the disposition, as Rust's and the JVM do, behave differently under both. |
+| A tracer for every task | Not built. It would slow all tasks and refuse their own tracers. So a crash leaves its stack only in a task that matches a signal breakpoint. |
+| A second thread of the worker as the standing tracer | Not built. A stop would have to take each thread from it, and in between the thread would return from an interrupted call. |
+| The sandbox's tracer thread keeps the threads after a thaw | Chosen. A stop then needs only the interrupt. |
+
+## One tracer for three jobs
+
+| Conflict | Resolution |
+| --- | --- |
+| Virtual time traces the caller of each translated call. | For a watched thread the tracer thread translates, and patches a new program at its exec event. Passing the thread back and forth would leave a window just after each exec, where short tests crash. |
+| A stop injects calls, which discards a signal that is about to be delivered. | The stop suppresses it. A fault recurs at the same instruction, so one that gdb has repaired does not. Any other signal is sent again at the thaw. |
+| LeakSanitizer attaches at exit. | The filter reports the request, which waits until the watch has ended. Without a filter, a failure of the attempt does not count. |
+| An ignored signal wakes a traced thread, so that `epoll_wait` fails with `EINTR`. | Such a thread is judged like one that a stop has interrupted. |
+
+The stack is read when the signal is released and not when it is caught, because gdb's start would delay the freeze.
+
+## What went wrong
+
+Running the freezer's tests with the watch enabled showed a stop that never ended: a process that was promised to a debugger was not seized, but was still watched, and so never acted on its SIGSTOP.
+Reading the code for the slow fork chain of that run found that an orphan's exit status, which was left to the worker, hid all later events from `waitid`.
+
+The cost for a watched task has not been measured.

@@ -1,0 +1,169 @@
+package dev.freezeframe.worker.sandbox;
+
+import dev.freezeframe.worker.time.VirtualTime;
+import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.freezer.TaskFreezer;
+import dev.freezeframe.worker.linux.AttachmentCounter;
+import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.tracer.FatalSignal;
+import dev.freezeframe.worker.tracer.TaskThread;
+import dev.freezeframe.worker.tracer.Tracee;
+import dev.freezeframe.worker.tracer.TraceeSet;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Connects a sandbox to the {@link dev.freezeframe.worker.tracer.SignalWatch} of its tracer. */
+final class SignalWatchControl implements SignalCatcher {
+  /** A thread that waits in the kernel, such as the caller of ptrace itself, traps only later. */
+  private static final Duration RELEASE_TIMEOUT = Duration.ofMillis(200);
+
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final LinuxSandbox sandbox;
+  private final TaskFreezer freezer;
+  private final VirtualTime time;
+  private final LogPipe log;
+  private volatile Optional<Consumer<FatalSignal>> listener = Optional.empty();
+  private volatile boolean hasOwnTracer;
+
+  private static final class StopWait implements StopListener {
+    final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+    @Override
+    public void onStopped() {
+      stopped.complete(true);
+    }
+
+    @Override
+    public void onStopDelayed(DelayReason reason) {}
+
+    @Override
+    public void onContinued() {}
+  }
+
+  SignalWatchControl(
+      LinuxSandbox sandbox, TaskFreezer freezer, AttachmentCounter attachments, VirtualTime time, LogPipe log) {
+    this.time = time;
+    this.sandbox = sandbox;
+    this.freezer = freezer;
+    this.log = log;
+    attachments.setRequestListener(this::yieldToOwnTracer);
+  }
+
+  boolean isEnabled() {
+    return listener.isPresent();
+  }
+
+  /** Returns whether the task's own requests to attach are reported. */
+  boolean hasFilter() {
+    return time.hasFilter();
+  }
+
+  @Override
+  public void enable(Consumer<FatalSignal> newListener) {
+    listener = Optional.of(newListener);
+    submitAction(
+        tracees -> {
+          if (!hasOwnTracer) {
+            tracees.getWatch().enable(newListener, sandbox.getLifecycle()::isMainProcess);
+          }
+        });
+    sandbox.submitAction(this::beginWatch);
+  }
+
+  /** Seizes the threads of an executing task. It also follows each thaw. */
+  void beginWatch() {
+    if (isEnabled() && sandbox.isExecuting()) {
+      submitAction(
+          tracees -> {
+            if (!freezer.isStopped() && tracees.getWatch().isEnabled()) {
+              tracees.getWatch().seizeThreads(this::listThreads);
+              if (!hasFilter()) {
+              sandbox.recordLeak(
+                  new Disturbance(
+                      "a signal breakpoint has kept its own debuggers from attaching",
+                      /* affectsSuccess= */ false));
+              }
+            }
+          });
+    }
+  }
+
+  @Override
+  public void disable() {
+    listener = Optional.empty();
+    submitAction(tracees -> tracees.getWatch().disable());
+  }
+
+  @Override
+  public boolean isCaught(FatalSignal signal) {
+    return freezer.submitAction(false, tracees -> tracees.getWatch().isCaught(signal)).join();
+  }
+
+  @Override
+  public void deliverSignal(FatalSignal signal) {
+    submitAction(tracees -> tracees.getWatch().deliverSignal(signal));
+  }
+
+  @Override
+  public void logWhileStopped(Supplier<String> reader) {
+    var wait = new StopWait();
+    sandbox.stopForInspection(wait);
+    try {
+      if (wait.stopped
+          .completeOnTimeout(false, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+          .join()) {
+        log.appendNotice(reader.get());
+      }
+    } finally {
+      sandbox.finishInspection(wait, Optional.empty());
+    }
+  }
+
+  /**
+   * Ends the watch before a request of the task to attach executes, since a thread has only one
+   * tracer. LeakSanitizer makes one at every exit.
+   */
+  private void yieldToOwnTracer() {
+    if (!freezer.mayWatchThreads() || hasOwnTracer) {
+      return;
+    }
+    hasOwnTracer = true;
+    freezer.submitAction(false, this::releaseThreads).join();
+  }
+
+  private boolean releaseThreads(TraceeSet tracees) {
+    tracees.getWatch().disable();
+    if (freezer.isStopped()) {
+      tracees.reportInterruption(
+          "a debugger of the task tried to attach while the worker traced the task");
+      return false;
+    }
+    List<Tracee> watched =
+        listThreads().stream().flatMap(thread -> tracees.adoptThread(thread).stream()).toList();
+    tracees.waitForTraps(watched, RELEASE_TIMEOUT);
+    freezer.resumeHeldThreads();
+    return true;
+  }
+
+  private List<TaskThread> listThreads() {
+    return sandbox.listPids(new ProcessTable()).stream()
+        .flatMap(pid -> ProcessTable.listThreadIds(pid).stream().map(id -> new TaskThread(pid, id)))
+        .toList();
+  }
+
+  private void submitAction(Consumer<TraceeSet> action) {
+    var _ =
+        freezer.submitAction(
+            false,
+            tracees -> {
+              action.accept(tracees);
+              return true;
+            });
+  }
+}

@@ -1,0 +1,81 @@
+// Usage: raise_signals fault|abort|reraise|handle|ignore|suspend|attach
+#define _GNU_SOURCE
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static void *write_to_null(void *address) {
+  *(volatile int *)address = 1;
+  return NULL;
+}
+
+static void raise_again(int number) {
+  signal(number, SIG_DFL);
+  raise(number);
+}
+
+static void exit_normally(int number) {
+  (void)number;
+  _exit(write(STDOUT_FILENO, "handled\n", 8) < 0);
+}
+
+// The child's exit sends an ignored SIGCHLD into a wait that a signal would end with EINTR.
+static void wait_beside_child(void) {
+  if (fork() == 0) {
+    usleep(100000);
+    _exit(0);
+  }
+  struct epoll_event event;
+  puts(epoll_wait(epoll_create1(0), &event, 1, 500) == 0 ? "timed out" : "interrupted");
+}
+
+static void suspend_child(void) {
+  pid_t child = fork();
+  if (child == 0) {
+    raise(SIGSTOP);
+    _exit(0);
+  }
+  int status;
+  waitpid(child, &status, WUNTRACED);
+  usleep(100000);
+  int stayed_stopped = WIFSTOPPED(status) && waitpid(child, &status, WNOHANG) == 0;
+  kill(child, SIGCONT);
+  waitpid(child, &status, 0);
+  puts(stayed_stopped && WIFEXITED(status) ? "continued" : "not stopped");
+}
+
+static void attach_to_child(void) {
+  pid_t child = fork();
+  if (child == 0) {
+    pause();
+  }
+  puts(ptrace(PTRACE_SEIZE, child, 0, 0) == 0 ? "attached" : "refused");
+  kill(child, SIGKILL);
+  waitpid(child, NULL, 0);
+}
+
+int main(int count, char **arguments) {
+  const char *mode = count > 1 ? arguments[1] : "";
+  if (strcmp(mode, "abort") == 0) {
+    abort();
+  } else if (strcmp(mode, "ignore") == 0) {
+    wait_beside_child();
+  } else if (strcmp(mode, "suspend") == 0) {
+    suspend_child();
+  } else if (strcmp(mode, "attach") == 0) {
+    attach_to_child();
+  } else {
+    if (strcmp(mode, "fault") != 0) {
+      signal(SIGSEGV, strcmp(mode, "handle") == 0 ? exit_normally : raise_again);
+    }
+    pthread_t thread;
+    pthread_create(&thread, NULL, write_to_null, NULL);
+    pthread_join(thread, NULL);
+  }
+}
