@@ -66,6 +66,10 @@
         <directory>../examples/waveplot</directory>
         <targetPath>dev/freezeframe/cli/demo/waveplot</targetPath>
       </resource>
+      <resource>
+        <directory>../examples/crash</directory>
+        <targetPath>dev/freezeframe/cli/demo/crash</targetPath>
+      </resource>
     </resources>
     <plugins>
       <plugin>

@@ -22,7 +22,7 @@ public final class DemoCommand extends CliCommand {
   private static final String RUN = "r-1";
 
   private static final String LINK_TASK = "link/app";
-  private static final String WAIT_TIMEOUT = "2m";
+  static final String WAIT_TIMEOUT = "2m";
 
   @Option(
       names = "--delay",
@@ -53,6 +53,7 @@ public final class DemoCommand extends CliCommand {
       inspectCut(transcript);
       fixAndResume(transcript);
       result = runBinary(transcript, directory.resolve("output"));
+      CrashDemo.showCrash(transcript);
       transcript.beginStep("Clean up", "The demo stops every node and deletes its directory.");
       transcript.runCommand("local", "stop", "--directory", directory.toString());
     }
@@ -61,7 +62,7 @@ public final class DemoCommand extends CliCommand {
         () ->
             List.of(
                 "",
-                "The build succeeded, and only the broken link ran twice. To try it yourself:",
+                "Both builds succeeded, and only what was broken ran twice. To try it yourself:",
                 "  freezeframe debug examples/waveplot/workflow.yaml"));
     return ExitCode.SUCCESS;
   }

@@ -31,10 +31,8 @@ final class DemoProject {
   private DemoProject() {}
 
   static void checkRequiredPrograms() {
-    String[] directories = System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1);
     for (String program : REQUIRED_PROGRAMS) {
-      if (Arrays.stream(directories)
-          .noneMatch(directory -> Files.isExecutable(Path.of(directory, program)))) {
+      if (!isInstalled(program)) {
         throw CommandException.forInvalidInput(
             "the demo needs "
                 + program
@@ -43,15 +41,24 @@ final class DemoProject {
     }
   }
 
+  static boolean isInstalled(String program) {
+    return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
+        .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
+  }
+
   /** Writes the project into {@code directory} and returns its workflow file. */
   static Path extractTo(Path directory) throws IOException {
-    for (String name : FILES) {
+    extractFiles("waveplot", FILES, directory);
+    return directory.resolve(FILES.getFirst());
+  }
+
+  static void extractFiles(String example, List<String> names, Path directory) throws IOException {
+    for (String name : names) {
       Path file = directory.resolve(name);
       Files.createDirectories(file.getParent());
-      try (InputStream content = DemoProject.class.getResourceAsStream("waveplot/" + name)) {
+      try (InputStream content = DemoProject.class.getResourceAsStream(example + "/" + name)) {
         Files.copy(requireNonNull(content, name), file);
       }
     }
-    return directory.resolve(FILES.getFirst());
   }
 }

@@ -54,13 +54,20 @@ final class Transcript {
 
   /** Runs a {@code freezeframe} command, which must succeed. */
   void runCommand(String... arguments) {
+    checkExitCode(arguments[0], tryRunCommand(arguments));
+  }
+
+  /** Returns the exit code of a {@code freezeframe} command. */
+  int tryRunCommand(String... arguments) {
     printCommand(Stream.concat(Stream.of("freezeframe"), Stream.of(arguments)).toList());
     ByteArrayOutputStream captured = new ByteArrayOutputStream();
     PrintStream output = new PrintStream(captured, true, UTF_8);
-    String[] allArguments =
-        Stream.concat(Stream.of(arguments), configArguments.stream()).toArray(String[]::new);
-    int exitCode = runner.run(output, output, allArguments);
-    printOutput(arguments[0], captured.toString(UTF_8), exitCode);
+    List<String> allArguments = new ArrayList<>(List.of(arguments));
+    int separatorIndex = allArguments.indexOf("--");
+    allArguments.addAll(separatorIndex < 0 ? arguments.length : separatorIndex, configArguments);
+    int exitCode = runner.run(output, output, allArguments.toArray(String[]::new));
+    printOutput(captured.toString(UTF_8));
+    return exitCode;
   }
 
   /** Runs another program, which must succeed, and returns its output. */
@@ -68,7 +75,8 @@ final class Transcript {
     printCommand(List.of(command));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    printOutput(command[0], output, process.waitFor());
+    printOutput(output);
+    checkExitCode(command[0], process.waitFor());
     return output;
   }
 
@@ -78,8 +86,11 @@ final class Transcript {
     printLine(INDENT + applyStyle(CYAN, "$ " + commandLine));
   }
 
-  private void printOutput(String command, String output, int exitCode) {
+  private void printOutput(String output) {
     output.lines().forEach(line -> printLine(INDENT + line));
+  }
+
+  private void checkExitCode(String command, int exitCode) {
     if (exitCode != 0) {
       throw new CommandException(
           ExitCode.FAILED,

@@ -20,7 +20,8 @@ class DemoIT {
             .expectSuccess();
 
     assertThat(result.stdout())
-        .containsSubsequence("frozen", "inspect", "restart", "resume", "succeeded");
+        .containsSubsequence("frozen", "inspect", "restart", "resume", "succeeded")
+        .containsSubsequence("at signal SIGSEGV", "Value returned", "blue is #0000ff");
     assertThat(
             ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))
         .noneMatch(commandLine -> commandLine.contains(homeDirectory.toString()));
