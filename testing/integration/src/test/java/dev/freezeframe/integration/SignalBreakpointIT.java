@@ -100,6 +100,19 @@ class SignalBreakpointIT {
     }
   }
 
+  @Test
+  void aTaskWithItsOwnDebuggerSucceedsInItsSecondAttempt() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow.addTask("test", "gdb -nx -batch -return-child-result -ex run /bin/true");
+    TestRun run = workflow.submit("--paused");
+    run.runJson("break", "test", "--at", "signal");
+    run.resumeThroughApi();
+
+    run.waitUntilSucceeded();
+
+    assertThat(run.getTask("test").path("attempt").asInt()).isEqualTo(2);
+  }
+
   private static String runGdb(TestRun run, String task, String... commands) {
     List<Object> words = new ArrayList<>(List.of("gdb", run.id(), task, "--", "-batch"));
     List.of(commands).forEach(command -> words.addAll(List.of("-ex", command)));

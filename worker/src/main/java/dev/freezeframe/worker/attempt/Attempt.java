@@ -139,7 +139,9 @@ public final class Attempt {
     this.breakpoints =
         new BreakpointHold(
             assignment, context, conditions, this::getConditionValues, this::postEvent);
-    this.signals = new SignalBreakpoints(breakpoints, ports.execution());
+    this.signals =
+        new SignalBreakpoints(
+            breakpoints, ports.execution(), /* isExempt= */ assignment.getFollowsDisturbed());
     this.clock = new ExecutionClock(thread, context.getTickInterval());
     this.phases = new PhaseClock(thread);
     ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));

@@ -15,6 +15,7 @@ final class SignalBreakpoints {
 
   private final BreakpointHold breakpoints;
   private final TaskExecution execution;
+  private final boolean isExempt;
   private final Deque<Report> reports = new ArrayDeque<>();
 
   /** A signal that is reported again after a stop does not hit the same breakpoint again. */
@@ -22,7 +23,12 @@ final class SignalBreakpoints {
 
   private boolean catchesSignals;
 
-  SignalBreakpoints(BreakpointHold breakpoints, TaskExecution execution) {
+  /**
+   * An attempt {@code isExempt} if the last one was disturbed. Tracing can cause that without any
+   * pause, and would then do so in every attempt.
+   */
+  SignalBreakpoints(BreakpointHold breakpoints, TaskExecution execution, boolean isExempt) {
+    this.isExempt = isExempt;
     this.breakpoints = breakpoints;
     this.execution = execution;
   }
@@ -32,7 +38,11 @@ final class SignalBreakpoints {
     boolean catches = breakpoints.hasBreakpoint(Location.Kind.SIGNAL);
     if (catches != catchesSignals) {
       catchesSignals = catches;
-      execution.setCatchesSignals(catches);
+      if (!isExempt) {
+        execution.setCatchesSignals(catches);
+      } else if (catches) {
+        execution.logSignalExemption();
+      }
     }
   }
 

@@ -96,6 +96,9 @@ public interface TaskExecution {
    */
   default void setCatchesSignals(boolean catches) {}
 
+  /** Notes in the log that signal breakpoints do not apply to this attempt. */
+  default void logSignalExemption() {}
+
   /** Kills every process, stopped or not, and keeps the files. */
   void killProcesses();
 

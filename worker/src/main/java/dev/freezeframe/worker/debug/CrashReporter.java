@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Writes the stack of a crashing thread to its task's log, and then lets it crash. Thread-safe. */
 public final class CrashReporter {
@@ -21,7 +22,8 @@ public final class CrashReporter {
   private static final int MAX_FRAME_COUNT = 32;
 
   private final Sandbox sandbox;
-  private final Set<FatalSignal> reportedSignals = ConcurrentHashMap.newKeySet();
+  private final Set<FatalSignal.Site> reportedSites = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger reportCount = new AtomicInteger();
 
   public CrashReporter(Sandbox sandbox) {
     this.sandbox = sandbox;
@@ -29,23 +31,32 @@ public final class CrashReporter {
 
   /** The stop for the stack defers {@code signal}, which is therefore passed here once more. */
   public void releaseSignal(FatalSignal signal) {
-    SignalCatcher catcher = sandbox.getSignalCatcher();
-    if (reportedSignals.contains(signal) || reportedSignals.size() >= MAX_REPORT_COUNT) {
-      catcher.deliverSignal(signal);
-      return;
+    if (!tryDeliverSignal(signal)) {
+      Thread.ofPlatform().name("crash-report").daemon().start(() -> reportCrash(signal));
     }
-    Thread.ofPlatform()
-        .name("crash-report")
-        .daemon()
-        .start(
-            () -> {
-              // A process can have only one tracer, so backtraces take this lock too.
-              synchronized (sandbox) {
-                if (catcher.isCaught(signal) && reportedSignals.add(signal)) {
-                  catcher.logWhileStopped(() -> describeCrash(signal));
-                }
-              }
-            });
+  }
+
+  private boolean tryDeliverSignal(FatalSignal signal) {
+    boolean isDue =
+        reportedSites.contains(signal.getSite()) || reportCount.get() >= MAX_REPORT_COUNT;
+    if (isDue) {
+      sandbox.getSignalCatcher().deliverSignal(signal);
+    }
+    return isDue;
+  }
+
+  /** A site counts only after its report, since another thread's signal would end the process. */
+  private void reportCrash(FatalSignal signal) {
+    SignalCatcher catcher = sandbox.getSignalCatcher();
+    // A process can have only one tracer, so backtraces take this lock too.
+    synchronized (sandbox) {
+      if (!tryDeliverSignal(signal) && catcher.isCaught(signal)) {
+        if (catcher.tryLogWhileStopped(() -> describeCrash(signal))) {
+          reportedSites.add(signal.getSite());
+        }
+        reportCount.incrementAndGet();
+      }
+    }
   }
 
   private String describeCrash(FatalSignal signal) {

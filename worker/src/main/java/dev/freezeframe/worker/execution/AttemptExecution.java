@@ -213,7 +213,14 @@ final class AttemptExecution implements TaskExecution {
         .enable(
             signal ->
                 listener.onFatalSignal(
-                    signal.describeSignal(), signal, () -> reporter.releaseSignal(signal)));
+                    signal.describeSignal(),
+                    signal.getSite(),
+                    () -> reporter.releaseSignal(signal)));
+  }
+
+  @Override
+  public void logSignalExemption() {
+    Thread.startVirtualThread(sandbox.orElseThrow().getSignalCatcher()::logExemption);
   }
 
   @Override

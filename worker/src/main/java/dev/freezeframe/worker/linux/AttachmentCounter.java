@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts the requests of one filter's processes to attach with {@code ptrace}. Thread-safe. */
 public final class AttachmentCounter {
+  private static final int PTRACE_TRACEME = 0;
   private static final int PTRACE_ATTACH = 16;
   private static final int PTRACE_SEIZE = 0x4206;
 
@@ -12,11 +13,20 @@ public final class AttachmentCounter {
       new SeccompFilter.Rule(
           SystemCall.PTRACE.getNumber(), 0, List.of(PTRACE_ATTACH, PTRACE_SEIZE));
 
-  private final AtomicLong requestCount = new AtomicLong();
-  private volatile Runnable requestListener = () -> {};
+  /** Also reports a thread that asks its parent to trace it, which does not count. */
+  public static final SeccompFilter.Rule TASK_RULE =
+      new SeccompFilter.Rule(
+          RULE.number(), 0, List.of(PTRACE_TRACEME, PTRACE_ATTACH, PTRACE_SEIZE));
 
-  /** Each request waits for {@code listener} before it counts. */
-  public void setRequestListener(Runnable listener) {
+  /** Each request waits for it before it counts or executes. */
+  public interface RequestListener {
+    void onRequest(boolean targetsCaller);
+  }
+
+  private final AtomicLong requestCount = new AtomicLong();
+  private volatile RequestListener requestListener = _ -> {};
+
+  public void setRequestListener(RequestListener listener) {
     requestListener = listener;
   }
 
@@ -27,8 +37,11 @@ public final class AttachmentCounter {
 
   void inspectCall(SeccompListener listener) {
     if (listener.getNumber() == RULE.number() && listener.hasNativeArchitecture()) {
-      requestListener.run();
-      requestCount.incrementAndGet();
+      boolean targetsCaller = listener.getArgument(0) == PTRACE_TRACEME;
+      requestListener.onRequest(targetsCaller);
+      if (!targetsCaller) {
+        requestCount.incrementAndGet();
+      }
     }
   }
 }

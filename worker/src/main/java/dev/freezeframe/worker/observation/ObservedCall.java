@@ -136,7 +136,7 @@ enum ObservedCall {
   private SeccompFilter.Rule createRule() {
     return switch (this) {
       case FALLOCATE -> new SeccompFilter.Rule(number, 1, AllocationObserver.ALLOCATING_MODES);
-      case PTRACE -> AttachmentCounter.RULE;
+      case PTRACE -> AttachmentCounter.TASK_RULE;
       default -> new SeccompFilter.Rule(number, 0, List.of());
     };
   }

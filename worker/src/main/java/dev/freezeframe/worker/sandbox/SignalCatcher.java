@@ -21,9 +21,12 @@ public interface SignalCatcher {
   /** Does nothing unless {@link #isCaught}. */
   void deliverSignal(FatalSignal signal);
 
+  /** Notes in the log that the catcher stays disabled despite a breakpoint. Blocks. */
+  void logExemption();
+
   /**
    * Stops the task, adds the text of {@code reader} to its log, and thaws it, so that a caught
-   * signal is reported again. It yields to any other stop, and then adds nothing. Blocks.
+   * signal is reported again. It yields to any other stop, and then returns false. Blocks.
    */
-  void logWhileStopped(Supplier<String> reader);
+  boolean tryLogWhileStopped(Supplier<String> reader);
 }

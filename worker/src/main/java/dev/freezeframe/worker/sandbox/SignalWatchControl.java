@@ -1,10 +1,10 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.time.VirtualTime;
 import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.freezer.TaskFreezer;
 import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.time.VirtualTime;
 import dev.freezeframe.worker.tracer.FatalSignal;
 import dev.freezeframe.worker.tracer.TaskThread;
 import dev.freezeframe.worker.tracer.Tracee;
@@ -47,7 +47,11 @@ final class SignalWatchControl implements SignalCatcher {
   }
 
   SignalWatchControl(
-      LinuxSandbox sandbox, TaskFreezer freezer, AttachmentCounter attachments, VirtualTime time, LogPipe log) {
+      LinuxSandbox sandbox,
+      TaskFreezer freezer,
+      AttachmentCounter attachments,
+      VirtualTime time,
+      LogPipe log) {
     this.time = time;
     this.sandbox = sandbox;
     this.freezer = freezer;
@@ -84,10 +88,10 @@ final class SignalWatchControl implements SignalCatcher {
             if (!freezer.isStopped() && tracees.getWatch().isEnabled()) {
               tracees.getWatch().seizeThreads(this::listThreads);
               if (!hasFilter()) {
-              sandbox.recordLeak(
-                  new Disturbance(
-                      "a signal breakpoint has kept its own debuggers from attaching",
-                      /* affectsSuccess= */ false));
+                sandbox.recordLeak(
+                    new Disturbance(
+                        "a signal breakpoint has kept its own debuggers from attaching",
+                        /* affectsSuccess= */ false));
               }
             }
           });
@@ -111,15 +115,21 @@ final class SignalWatchControl implements SignalCatcher {
   }
 
   @Override
-  public void logWhileStopped(Supplier<String> reader) {
+  public void logExemption() {
+    log.appendNotice("signal breakpoints skip this attempt, because the last one was disturbed");
+  }
+
+  @Override
+  public boolean tryLogWhileStopped(Supplier<String> reader) {
     var wait = new StopWait();
     sandbox.stopForInspection(wait);
     try {
-      if (wait.stopped
-          .completeOnTimeout(false, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-          .join()) {
+      boolean isStopped =
+          wait.stopped.completeOnTimeout(false, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+      if (isStopped) {
         log.appendNotice(reader.get());
       }
+      return isStopped;
     } finally {
       sandbox.finishInspection(wait, Optional.empty());
     }
@@ -127,10 +137,15 @@ final class SignalWatchControl implements SignalCatcher {
 
   /**
    * Ends the watch before a request of the task to attach executes, since a thread has only one
-   * tracer. LeakSanitizer makes one at every exit.
+   * tracer. LeakSanitizer makes one at every exit. The caller itself traps only after its request,
+   * so the request cannot succeed if it {@code targetsCaller}.
    */
-  private void yieldToOwnTracer() {
+  private void yieldToOwnTracer(boolean targetsCaller) {
     if (!freezer.mayWatchThreads() || hasOwnTracer) {
+      return;
+    }
+    if (targetsCaller) {
+      sandbox.discardCommand("a signal breakpoint has kept its own debugger from tracing a child");
       return;
     }
     hasOwnTracer = true;

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.time;
 
 import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ErrnoException;
 import dev.freezeframe.worker.linux.ForeignFile;
 import dev.freezeframe.worker.linux.ProcessMemory;
 import dev.freezeframe.worker.linux.Registers;
@@ -49,22 +50,44 @@ final class CallInjector implements AutoCloseable {
     callAddress = vdso.getCallAddress();
   }
 
-  /** Passes {@code words} in the thread's red zone, and returns them as the call has left them. */
+  /**
+   * Passes {@code words} in the thread's red zone or, after a stack overflow, in a temporary page.
+   * Returns them as the call has left them.
+   */
   long[] injectWithBuffer(int number, long[] words, long... arguments) throws IOException {
     int threadId = thread.getThreadId();
     long address = (originalRegisters.getStackPointer() - (long) words.length * Long.BYTES) & -16;
-    long[] savedWords = memory.readLongs(threadId, address, words.length);
-    memory.writeLongs(threadId, address, words);
+    long[] savedWords;
     try {
-      injectCall(
-          number,
-          Arrays.stream(arguments)
-              .map(value -> value < BUFFER + PAGE_BYTES ? value - BUFFER + address : value)
-              .toArray());
-      return memory.readLongs(threadId, address, words.length);
+      savedWords = memory.readLongs(threadId, address, words.length);
+    } catch (ErrnoException _) {
+      long pageAddress = mapDataPage();
+      try {
+        return injectWithBufferAt(pageAddress, number, words, arguments);
+      } finally {
+        injectCall(MUNMAP, pageAddress, PAGE_BYTES);
+      }
+    }
+    try {
+      return injectWithBufferAt(address, number, words, arguments);
     } finally {
       memory.writeLongs(threadId, address, savedWords);
     }
+  }
+
+  private long[] injectWithBufferAt(long address, int number, long[] words, long[] arguments)
+      throws IOException {
+    memory.writeLongs(thread.getThreadId(), address, words);
+    injectCall(
+        number,
+        Arrays.stream(arguments)
+            .map(value -> value < BUFFER + PAGE_BYTES ? value - BUFFER + address : value)
+            .toArray());
+    return memory.readLongs(thread.getThreadId(), address, words.length);
+  }
+
+  private long mapDataPage() throws IOException {
+    return injectCall(MMAP, 0, PAGE_BYTES, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0);
   }
 
   /** Returns the kernel's {@code struct sigaction} of each signal that has a handler. */
@@ -85,7 +108,7 @@ final class CallInjector implements AutoCloseable {
 
   /** Applies the BPF program {@code code} to all threads of the process {@code pid}. */
   Descriptor installFilter(int pid, long[] code) throws IOException {
-    long address = injectCall(MMAP, 0, PAGE_BYTES, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0);
+    long address = mapDataPage();
     try {
       long codeAddress = address + 2 * Long.BYTES;
       memory.writeLongs(thread.getThreadId(), address, code.length, codeAddress);

@@ -158,7 +158,7 @@ enum TimeCall {
               IntStream.range(0, Integer.SIZE).filter(VirtualClock::isVirtual).boxed().toList());
       case NEWFSTATAT, FSTAT, STATX, STAT, LSTAT -> everyCall.withSiteMarker();
       case SETITIMER -> new Rule(number, 0, List.of(ITIMER_REAL));
-      case PTRACE -> AttachmentCounter.RULE;
+      case PTRACE -> AttachmentCounter.TASK_RULE;
       case UTIME, UTIMES -> everyCall.withPointer(1);
       case UTIMENSAT, FUTIMESAT -> everyCall.withPointer(2);
       case FUTEX_WAITV -> everyCall.withPointer(3);

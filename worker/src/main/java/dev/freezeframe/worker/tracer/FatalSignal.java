@@ -16,6 +16,13 @@ public record FatalSignal(TaskThread thread, int number, long instructionPointer
           4, "SIGILL", 5, "SIGTRAP", 6, "SIGABRT", 7, "SIGBUS", 8, "SIGFPE", 11, "SIGSEGV", 24,
           "SIGXCPU", 25, "SIGXFSZ", 31, "SIGSYS");
 
+  /** Equal for the threads of one process that crash at the same instruction. */
+  public record Site(int pid, int number, long instructionPointer) {}
+
+  public Site getSite() {
+    return new Site(thread.pid(), number, instructionPointer);
+  }
+
   public CaughtSignal describeSignal() {
     return CaughtSignal.newBuilder()
         .setName(NAMES_BY_NUMBER.getOrDefault(number, "signal " + number))

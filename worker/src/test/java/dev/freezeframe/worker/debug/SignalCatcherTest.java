@@ -49,7 +49,12 @@ class SignalCatcherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"fault,SIGSEGV,139", "abort,SIGABRT,134", "reraise,SIGSEGV,139"})
+  @CsvSource({
+    "fault,SIGSEGV,139",
+    "overflow,SIGSEGV,139",
+    "abort,SIGABRT,134",
+    "reraise,SIGSEGV,139"
+  })
   void holdsACrashAcrossStopsUntilItIsDelivered(String mode, String name, int exitCode)
       throws Exception {
     TestTask task =
@@ -61,6 +66,7 @@ class SignalCatcherTest {
 
     assertThat(takeSignal()).isEqualTo(signal);
     assertThat(task.readLog()).isEmpty();
+    assertThat(task.sandbox().isDisturbed()).isFalse();
     getCatcher(task).deliverSignal(signal);
     assertThat(task.waitForOutput()).isEqualTo(exitCode + "\n");
   }
@@ -144,6 +150,20 @@ class SignalCatcherTest {
 
     assertThat(task.waitForOutput()).isEqualTo("attached\n");
     assertThat(task.sandbox().isDisturbed()).isFalse();
+  }
+
+  @Test
+  void discardsATaskWhoseChildCannotBeTracedByItsParent() throws Exception {
+    TestTask task =
+        launchWatchedTask(
+            "until [ -e gate ]; do sleep 0.01; done; %s traceme; true".formatted(program));
+    activateVirtualTime(task);
+    Files.createFile(task.directory().resolve("gate"));
+
+    task.waitForExit();
+
+    assertThat(task.sandbox().findDisturbance().orElseThrow().message())
+        .contains("tracing a child");
   }
 
   @Test

@@ -1,4 +1,4 @@
-// Usage: raise_signals fault|abort|reraise|handle|ignore|suspend|attach
+// Usage: raise_signals fault|overflow|abort|reraise|handle|ignore|suspend|attach|traceme
 #define _GNU_SOURCE
 #include <pthread.h>
 #include <signal.h>
@@ -60,10 +60,19 @@ static void attach_to_child(void) {
   waitpid(child, NULL, 0);
 }
 
+static int recurse(int depth) {
+  volatile char buffer[1000] = {0};
+  return depth < 0 ? 0 : recurse(depth + 1) + buffer[depth % 1000];
+}
+
 int main(int count, char **arguments) {
   const char *mode = count > 1 ? arguments[1] : "";
   if (strcmp(mode, "abort") == 0) {
     abort();
+  } else if (strcmp(mode, "overflow") == 0) {
+    return recurse(0);
+  } else if (strcmp(mode, "traceme") == 0) {
+    return ptrace(PTRACE_TRACEME, 0, NULL, NULL) != 0;
   } else if (strcmp(mode, "ignore") == 0) {
     wait_beside_child();
   } else if (strcmp(mode, "suspend") == 0) {
