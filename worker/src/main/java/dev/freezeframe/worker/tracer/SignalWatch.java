@@ -231,11 +231,16 @@ public final class SignalWatch {
 
   private void catchSignal(TaskThread thread, Trap trap) {
     ptrace.consumeTrap(thread.threadId());
+    Optional<Registers> registers = readRegisters(thread);
+    if (registers.isEmpty() && Ptrace.supportsRegisters()) {
+      // Another thread's signal has killed the process.
+      return;
+    }
     var signal =
         new FatalSignal(
             thread,
             trap.signal(),
-            readRegisters(thread).map(Registers::getInstructionPointer).orElse(0L),
+            registers.map(Registers::getInstructionPointer).orElse(0L),
             ThreadStatus.readStatus(table, thread.pid(), thread.pid()).getField("Name"));
     caughtSignals.put(signal, trap);
     listener.orElseThrow().accept(signal);
