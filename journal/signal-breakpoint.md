@@ -31,4 +31,27 @@ The stack is read when the signal is released and not when it is caught, because
 Running the freezer's tests with the watch enabled showed a stop that never ended: a process that was promised to a debugger was not seized, but was still watched, and so never acted on its SIGSTOP.
 Reading the code for the slow fork chain of that run found that an orphan's exit status, which was left to the worker, hid all later events from `waitid`.
 
-The cost for a watched task has not been measured.
+## What a review found
+
+A model tester ran 16 programs under `--if false`, and googletest with pauses, as root and as an ordinary user.
+
+| Fault | Fix |
+| --- | --- |
+| A stack overflow reran forever: a stop injects calls with a buffer on the stack, failed, and disturbed the attempt. | The buffer falls back to a temporary page. |
+| A task with its own `strace` reran forever, because a watch installs the filter of virtual time in every attempt. | The rerun of a disturbed attempt is not watched, and its log says so. |
+| A task's own gdb failed at `PTRACE_TRACEME`, which no filter reported, and the failure counted. | That request discards the attempt. The caller cannot be released first, since it traps only after the call. |
+| Eight threads that crashed together hit the breakpoint eight times, and one could end the process before its stack was read. | Hits and stacks count by process and instruction. |
+
+`FreezerTest` with the watch enabled only looked hung: a test waits for the state `T`, and a traced process that has stopped itself shows `t`.
+
+## Cost
+
+Milliseconds inside the task, alternating, on 8 vCPUs of a machine with a load of 100 to 130.
+
+| Task | Not watched | Watched |
+| --- | --- | --- |
+| 1,000 runs of `true` | 795, 1,488, 985 | 1,841, 1,756, 3,485 |
+| 30 small compiles | 1,038, 626, 587 | 1,180, 942, 918 |
+| `find -newer` in `/usr` | 1,471, 255, 255 | 328, 6,525, 266; the outlier was not examined |
+
+That, and the reruns of tasks with their own tracers, is why a crash leaves no stack by default.
