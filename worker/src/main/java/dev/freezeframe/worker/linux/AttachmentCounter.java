@@ -20,11 +20,11 @@ public final class AttachmentCounter {
 
   /** Each request waits for it before it counts or executes. */
   public interface RequestListener {
-    void onRequest(boolean targetsCaller);
+    void onRequest(int callerThreadId, boolean targetsCaller);
   }
 
   private final AtomicLong requestCount = new AtomicLong();
-  private volatile RequestListener requestListener = _ -> {};
+  private volatile RequestListener requestListener = (_, _) -> {};
 
   public void setRequestListener(RequestListener listener) {
     requestListener = listener;
@@ -38,7 +38,7 @@ public final class AttachmentCounter {
   void inspectCall(SeccompListener listener) {
     if (listener.getNumber() == RULE.number() && listener.hasNativeArchitecture()) {
       boolean targetsCaller = listener.getArgument(0) == PTRACE_TRACEME;
-      requestListener.onRequest(targetsCaller);
+      requestListener.onRequest(listener.getThreadId(), targetsCaller);
       if (!targetsCaller) {
         requestCount.incrementAndGet();
       }

@@ -19,9 +19,10 @@ import java.util.function.Supplier;
 
 /** Connects a sandbox to the {@link dev.freezeframe.worker.tracer.SignalWatch} of its tracer. */
 final class SignalWatchControl implements SignalCatcher {
-  /** A thread that waits in the kernel, such as the caller of ptrace itself, traps only later. */
-  private static final Duration RELEASE_TIMEOUT = Duration.ofMillis(200);
+  private static final String CONFLICT =
+      "a debugger of the task tried to attach while the worker traced the task";
 
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final LinuxSandbox sandbox;
@@ -140,7 +141,7 @@ final class SignalWatchControl implements SignalCatcher {
    * tracer. LeakSanitizer makes one at every exit. The caller itself traps only after its request,
    * so the request cannot succeed if it {@code targetsCaller}.
    */
-  private void yieldToOwnTracer(boolean targetsCaller) {
+  private void yieldToOwnTracer(int callerThreadId, boolean targetsCaller) {
     if (!freezer.mayWatchThreads() || hasOwnTracer) {
       return;
     }
@@ -149,19 +150,30 @@ final class SignalWatchControl implements SignalCatcher {
       return;
     }
     hasOwnTracer = true;
-    freezer.submitAction(false, this::releaseThreads).join();
+    freezer.submitAction(false, tracees -> releaseThreads(tracees, callerThreadId)).join();
   }
 
-  private boolean releaseThreads(TraceeSet tracees) {
+  private boolean releaseThreads(TraceeSet tracees, int callerThreadId) {
     tracees.getWatch().disable();
     if (freezer.isStopped()) {
-      tracees.reportInterruption(
-          "a debugger of the task tried to attach while the worker traced the task");
+      tracees.reportInterruption(CONFLICT);
       return false;
     }
+    var table = new ProcessTable();
     List<Tracee> watched =
         listThreads().stream().flatMap(thread -> tracees.adoptThread(thread).stream()).toList();
-    tracees.waitForTraps(watched, RELEASE_TIMEOUT);
+    // The caller, and a parent that waits in vfork, trap only later.
+    List<Tracee> expected =
+        watched.stream()
+            .filter(tracee -> tracee.getThread().threadId() != callerThreadId)
+            .filter(tracee -> !tracee.getThread().readStatus(table).hasState('D'))
+            .toList();
+    tracees.waitForTraps(expected, RELEASE_TIMEOUT);
+    if (expected.stream()
+        .anyMatch(
+            tracee -> !tracee.isHeld() && !tracee.getThread().readStatus(table).hasExited())) {
+      tracees.reportInterruption(CONFLICT);
+    }
     freezer.resumeHeldThreads();
     return true;
   }
