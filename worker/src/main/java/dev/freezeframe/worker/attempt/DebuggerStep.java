@@ -31,23 +31,23 @@ public final class DebuggerStep {
     this.epoch = epoch;
   }
 
-  /** Returns whether the attempt has accepted this step. */
-  public boolean waitForRegistration(Duration timeout) {
-    return waitForOutcome(
+  /** The result tells whether the attempt has accepted this step. */
+  public CompletableFuture<Boolean> awaitRegistration(Duration timeout) {
+    return awaitOutcome(
         registered.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 
-  /** Returns whether the step has begun. If not, it never will. */
-  public boolean waitForBeginning(Duration timeout) {
-    return waitForOutcome(begun.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+  /** The result tells whether the step has begun. If not, it never will. */
+  public CompletableFuture<Boolean> awaitBeginning(Duration timeout) {
+    return awaitOutcome(begun.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 
-  /** Blocks until the task has been thawed, and returns false if the step is revoked instead. */
-  public boolean continueTask() {
+  /** The result completes after the thaw, or with false if the step is revoked instead. */
+  public CompletableFuture<Boolean> continueTask() {
     var thawed = new CompletableFuture<Boolean>();
     continuation = Optional.of(thawed);
     changeListener.run();
-    return waitForOutcome(thawed);
+    return awaitOutcome(thawed);
   }
 
   public void stopTask() {
@@ -74,9 +74,8 @@ public final class DebuggerStep {
     changeListener.run();
   }
 
-  private boolean waitForOutcome(CompletableFuture<Boolean> outcome) {
-    CompletableFuture.anyOf(outcome, revoked).join();
-    return outcome.getNow(false);
+  private CompletableFuture<Boolean> awaitOutcome(CompletableFuture<Boolean> outcome) {
+    return CompletableFuture.anyOf(outcome, revoked).thenApply(_ -> outcome.getNow(false));
   }
 
   Epoch getEpoch() {

@@ -123,11 +123,11 @@ public final class DebugService {
     var step = new DebuggerStep(new Epoch(request.getGdb().getStepEpoch()));
     try {
       stepRegistrar.accept(request.getAttempt(), step);
-      if (!step.waitForRegistration(STEP_TIMEOUT)) {
+      if (!step.awaitRegistration(STEP_TIMEOUT).join()) {
         throw new IOException("the task is not frozen in mid-execution");
       }
       ExecSession.KEEPALIVE.writeTo(output);
-      if (!step.waitForBeginning(STEP_TIMEOUT)) {
+      if (!step.awaitBeginning(STEP_TIMEOUT).join()) {
         throw new IOException("the step for gdb has not begun");
       }
       return session.runProgram(new GdbProgram(sandbox, step, process, request.getArgumentsList()));

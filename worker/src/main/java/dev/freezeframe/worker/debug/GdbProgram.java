@@ -164,7 +164,7 @@ final class GdbProgram implements SessionProgram {
 
   private void continueTask() {
     hasContinued = true;
-    if (!step.continueTask()) {
+    if (!step.continueTask().join()) {
       // The script cannot cancel the command.
       sandbox.discardCommand("gdb continued a process while its session ended");
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.protocol.Epoch;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,7 @@ class DebuggerControlTest {
     control.updateState(STEP, /* mayStep= */ true);
     assertThat(control.forbidsExecution()).isTrue();
 
-    var thawed = CompletableFuture.supplyAsync(step::continueTask);
+    var thawed = step.continueTask();
     changes.acquire();
     control.updateState(STEP, /* mayStep= */ true);
     assertThat(control.forbidsExecution()).isFalse();
@@ -50,7 +49,7 @@ class DebuggerControlTest {
 
     control.updateState(NEXT_PAUSE, /* mayStep= */ false);
 
-    assertThat(step.continueTask()).isFalse();
+    assertThat(step.continueTask().join()).isFalse();
     control.updateState(NEXT_PAUSE, /* mayStep= */ false);
     assertThat(control.forbidsExecution()).isTrue();
     step.close();
@@ -65,7 +64,7 @@ class DebuggerControlTest {
 
     control.updateState(STEP, /* mayStep= */ false);
 
-    assertThat(step.continueTask()).isFalse();
+    assertThat(step.continueTask().join()).isFalse();
     control.updateState(STEP, /* mayStep= */ true);
     assertThat(control.forbidsExecution()).isTrue();
   }
@@ -87,7 +86,7 @@ class DebuggerControlTest {
 
     control.registerStep(second, STEP, /* isFrozen= */ true, () -> {});
 
-    assertThat(second.waitForRegistration(Duration.ofMinutes(1))).isFalse();
+    assertThat(second.awaitRegistration(Duration.ofMinutes(1)).join()).isFalse();
     assertThat(control.isOpen()).isTrue();
   }
 }
