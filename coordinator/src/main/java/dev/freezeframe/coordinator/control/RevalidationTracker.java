@@ -36,6 +36,7 @@ final class RevalidationTracker implements StateListener {
   private final ControlThread thread;
   private final Revalidator revalidator;
   private final CoalescedAction pass;
+  private final ResultWaits waits;
   private final Set<Run> changedRuns = new LinkedHashSet<>();
   private final Set<Run> runsWithRequest = new HashSet<>();
 
@@ -46,6 +47,7 @@ final class RevalidationTracker implements StateListener {
     this.thread = thread;
     this.revalidator = revalidator;
     this.pass = new CoalescedAction(thread, this::runPass);
+    this.waits = new ResultWaits(cluster, thread, this::markChanged);
   }
 
   @Override
@@ -55,6 +57,7 @@ final class RevalidationTracker implements StateListener {
 
   @Override
   public void onHeaderChanged(Run run, RunHeader previous) {
+    waits.onHeaderChanged(run, previous);
     markChanged(run);
   }
 
@@ -70,6 +73,7 @@ final class RevalidationTracker implements StateListener {
 
   @Override
   public void onTaskChanged(Run run, int task, TaskState previous) {
+    waits.onTaskChanged(run, task, previous);
     onReadinessChanged(run, task);
   }
 
@@ -100,6 +104,7 @@ final class RevalidationTracker implements StateListener {
     List<Integer> tasks =
         run.listTasksWithDueVerdict()
             .filter(task -> RunStates.mayAdvance(run.getHeader(), task))
+            .filter(task -> !waits.isWaiting(run, task))
             .limit(MAX_SORTED_TASKS)
             .boxed()
             .sorted(Comparator.comparingLong(run.getGraph()::getPriority).reversed())
@@ -119,20 +124,22 @@ final class RevalidationTracker implements StateListener {
           runsWithRequest.remove(run);
           markChanged(run);
         };
-    if (verdicts.isEmpty()) {
-      thread.schedule(RETRY_DELAY, endRequest);
-    }
     List<LogRecord.Builder> records = new ArrayList<>();
     InputsDiscovered.Builder discovered = InputsDiscovered.newBuilder();
     for (Verdict verdict : verdicts) {
       if (verdict.hasAddedInputs()) {
         discovered.addVerdicts(verdict);
-      } else {
+      } else if (!verdict.hasIdenticalAttempt()
+          || !waits.tryBeginWait(
+              run, verdict.getAttempt().getTask(), verdict.getIdenticalAttempt())) {
         records.add(LogRecord.newBuilder().setVerdict(verdict));
       }
     }
     if (discovered.getVerdictsCount() > 0) {
       records.add(LogRecord.newBuilder().setInputsDiscovered(discovered));
+    }
+    if (records.isEmpty()) {
+      thread.schedule(verdicts.isEmpty() ? RETRY_DELAY : Duration.ZERO, endRequest);
     }
     for (int index = 0; index < records.size(); index++) {
       proposals.propose(

@@ -26,10 +26,12 @@ public final class ActionCache {
   private final CacheIndex index =
       new CacheIndex(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENTRY);
   private final CacheIndexer indexer;
+  private final InFlightActions inFlight;
 
   public ActionCache(CachePorts ports) {
     this.ports = ports;
     this.indexer = new CacheIndexer(ports, index);
+    this.inFlight = new InFlightActions(ports, indexer);
   }
 
   /**
@@ -49,6 +51,7 @@ public final class ActionCache {
     if (!open.isEmpty()) {
       indexer.updateIndex(run.header());
     }
+    Map<Integer, InFlightActions.Action> actionsByTask = inFlight.prepareLookups(run, open);
     Map<String, Optional<RunView>> sourceRuns = new HashMap<>();
     for (CacheLookup lookup : open) {
       addCandidates(run, lookup, sourceRuns);
@@ -57,7 +60,9 @@ public final class ActionCache {
       List<Candidate> candidates = new ArrayList<>();
       open.forEach(lookup -> lookup.takeCandidate().ifPresent(candidates::add));
       if (candidates.isEmpty()) {
-        return lookups.stream().map(CacheLookup::getVerdict).toList();
+        return lookups.stream()
+            .map(lookup -> inFlight.registerMiss(lookup.getVerdict(), actionsByTask))
+            .toList();
       }
       new CandidateBatch(files, workers, ports, candidates).testCandidates();
     }

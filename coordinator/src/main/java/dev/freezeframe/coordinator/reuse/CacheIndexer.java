@@ -108,7 +108,7 @@ final class CacheIndexer {
             });
   }
 
-  private void indexTask(RunView run, int task) {
+  void indexTask(RunView run, int task) {
     Optional<AttemptResult> result = findResult(run, task);
     if (result.isEmpty()) {
       return;

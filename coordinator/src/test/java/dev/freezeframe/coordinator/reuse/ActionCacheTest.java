@@ -208,6 +208,18 @@ class ActionCacheTest {
     assertThat(explainMiss()).contains("a restart");
   }
 
+  @Test
+  void missNamesAnIdenticalTaskOfAnotherRunWhileThatIsInFlight() throws Exception {
+    task.setCommand("cc -O2");
+    Verdict first = lookUp();
+    assertThat(first.hasIdenticalAttempt()).isFalse();
+    assertThat(lookUp().getIdenticalAttempt()).isEqualTo(first.getAttempt());
+
+    runs.removeIf(run -> run.header().getId().equals(first.getAttempt().getRun()));
+
+    assertThat(lookUp().hasIdenticalAttempt()).isFalse();
+  }
+
   private String explainMiss() throws InterruptedException {
     Explanation explanation = lookUp().getDecided();
     assertThat(explanation.getDecision()).isEqualTo(Explanation.Decision.EXECUTED);
