@@ -82,6 +82,9 @@ final class DeadlockResolver {
     }
   }
 
+  /** The part of a {@link Demand} that decides whether workers have the memory for it. */
+  private record Request(Requirements firstTask, Map<Requirements, Long> taskCounts) {}
+
   /** The memory and the pool slots of some receivers. */
   private static final class Holdings {
     final Map<WorkerId, Long> bytesByWorker = new HashMap<>();
@@ -104,8 +107,11 @@ final class DeadlockResolver {
     }
 
     boolean leaveRoomFor(Demand demand, List<WorkerDescriptor> workers) {
-      return getPools(demand.schedule()).hasRoomFor(demand.poolTasks())
-          && findOverflow(demand, workers).isEmpty();
+      return leavePoolSlotsFor(demand) && findOverflow(demand, workers).isEmpty();
+    }
+
+    boolean leavePoolSlotsFor(Demand demand) {
+      return getPools(demand.schedule()).hasRoomFor(demand.poolTasks());
     }
   }
 
@@ -172,7 +178,10 @@ final class DeadlockResolver {
     }
     if (!demands.isEmpty() && !isRestartInFlight) {
       List<Receiver> receivers =
-          running.stream().flatMap(RunSchedule::getWaitingReceivers).toList();
+          running.stream()
+              .filter(schedule -> schedule.getRun().getGraph().hasChannels())
+              .flatMap(RunSchedule::getWaitingReceivers)
+              .toList();
       if (!reclaimCpus(demands, receivers) && !placeOnDrainedMachine(demands, receivers)) {
         resolveDeadlock(demands, receivers);
       }
@@ -181,14 +190,17 @@ final class DeadlockResolver {
 
   /** Returns whether it has placed a task, which outdates {@code demands}. */
   private boolean placeOnDrainedMachine(List<Demand> demands, List<Receiver> receivers) {
-    if (receivers.isEmpty()) {
+    if (receivers.isEmpty() || drainStartNanosByWorker.isEmpty()) {
       return false;
     }
     var holdings = new Holdings(receivers.stream());
     List<WorkerDescriptor> acceptingWorkers = pool.getAcceptingWorkers();
     for (Demand demand : demands) {
-      if (pool.hasMatchingWorker(demand.queue().requirements)
-          && holdings.findOverflow(demand, selectWorkers(demand, acceptingWorkers)).isEmpty()) {
+      if (!demand.schedule().getRun().getGraph().hasChannels()
+          || (pool.hasMatchingWorker(demand.queue().requirements)
+              && holdings
+                  .findOverflow(demand, selectWorkers(demand, acceptingWorkers))
+                  .isEmpty())) {
         continue;
       }
       WaitGraph waitGraph = demand.schedule().waitGraph;
@@ -210,6 +222,9 @@ final class DeadlockResolver {
     polling.removeIf(
         receiver ->
             receiver.schedule().getUsage(receiver.task(), receiver.worker()).milliCpus() == 0);
+    if (polling.isEmpty()) {
+      return false;
+    }
     // Tasks that have a free worker wait only for earlier assignments to commit.
     List<Demand> starved = demands.stream().filter(this::lacksCpus).toList();
     removeIndependentReceivers(polling, starved);
@@ -247,10 +262,15 @@ final class DeadlockResolver {
         receiver -> receiver.getMemoryBytes() == 0 && !receiver.getRequirements().hasPool());
     do {
       var holdings = new Holdings(holders.stream());
+      // Each search visits every worker, and hundreds of runs may have the same requirements.
+      Map<Request, Boolean> fitsByRequest = new HashMap<>();
       blocked.removeIf(
           demand ->
-              holdings.leaveRoomFor(demand, selectWorkers(demand, acceptingWorkers))
-                  || holdings.leaveRoomFor(demand, selectWorkers(demand, unfencedWorkers)));
+              holdings.leavePoolSlotsFor(demand)
+                  && fitsByRequest.computeIfAbsent(new Request(demand.queue().requirements, demand.taskCounts()),
+                      _ ->
+                          leaveMemoryFor(holdings, demand, acceptingWorkers)
+                              || leaveMemoryFor(holdings, demand, unfencedWorkers)));
     } while (!blocked.isEmpty() && removeIndependentReceivers(holders, blocked));
     if (blocked.isEmpty()) {
       return;
@@ -289,6 +309,11 @@ final class DeadlockResolver {
         return;
       }
     }
+  }
+
+  private boolean leaveMemoryFor(Holdings holdings, Demand demand, List<WorkerDescriptor> workers) {
+    return demand.taskCounts().keySet().stream().allMatch(needed -> needed.getMemoryBytes() == 0)
+        || holdings.findOverflow(demand, selectWorkers(demand, workers)).isEmpty();
   }
 
   /**

@@ -82,6 +82,7 @@ record InputLocality(MachineId machine, long localBytes) {
         localBytes.merge(workers.getMachine(WorkerId.of(holder)), sizeBytes, Long::sum);
       }
     }
+    localBytes.values().removeIf(bytes -> bytes < MIN_LOCAL_BYTES);
     localBytes
         .keySet()
         .removeIf(

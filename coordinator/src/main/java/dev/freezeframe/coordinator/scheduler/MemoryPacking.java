@@ -32,7 +32,10 @@ public final class MemoryPacking {
       Map<Requirements, Long> taskCounts,
       List<WorkerDescriptor> workers,
       Map<WorkerId, Long> reservedBytes) {
-    return packTasks(taskCounts, workers, reservedBytes, (_, _) -> {});
+    // Whether one task fits does not depend on the order, and sorting a farm takes milliseconds.
+    boolean isOneTask = taskCounts.size() == 1 && taskCounts.containsValue(1L);
+    return packInOrder(
+        taskCounts, isOneTask ? workers : sortWorkers(workers), reservedBytes, (_, _) -> {});
   }
 
   /**
@@ -40,16 +43,26 @@ public final class MemoryPacking {
    */
   static Optional<Requirements> packTasks(
       Map<Requirements, Long> taskCounts,
-      List<WorkerDescriptor> unorderedWorkers,
+      List<WorkerDescriptor> workers,
       Map<WorkerId, Long> reservedBytes,
       BiConsumer<Requirements, WorkerId> onPacked) {
-    // In one order, the check of a submission and the placement agree.
-    List<WorkerDescriptor> workers =
-        unorderedWorkers.stream()
-            .sorted(
-                Comparator.comparingLong(WorkerDescriptor::getMemoryBytes)
-                    .thenComparing(worker -> worker.getIncarnation().getWorker()))
-            .toList();
+    return packInOrder(taskCounts, sortWorkers(workers), reservedBytes, onPacked);
+  }
+
+  /** In one order, the check of a submission and the placement agree. */
+  private static List<WorkerDescriptor> sortWorkers(List<WorkerDescriptor> workers) {
+    return workers.stream()
+        .sorted(
+            Comparator.comparingLong(WorkerDescriptor::getMemoryBytes)
+                .thenComparing(worker -> worker.getIncarnation().getWorker()))
+        .toList();
+  }
+
+  private static Optional<Requirements> packInOrder(
+      Map<Requirements, Long> taskCounts,
+      List<WorkerDescriptor> workers,
+      Map<WorkerId, Long> reservedBytes,
+      BiConsumer<Requirements, WorkerId> onPacked) {
     Map<WorkerId, Long> packedBytes = new HashMap<>();
     List<Requirements> largestFirst =
         taskCounts.keySet().stream()
