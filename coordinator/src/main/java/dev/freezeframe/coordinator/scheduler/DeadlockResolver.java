@@ -267,7 +267,8 @@ final class DeadlockResolver {
       blocked.removeIf(
           demand ->
               holdings.leavePoolSlotsFor(demand)
-                  && fitsByRequest.computeIfAbsent(new Request(demand.queue().requirements, demand.taskCounts()),
+                  && fitsByRequest.computeIfAbsent(
+                      new Request(demand.queue().requirements, demand.taskCounts()),
                       _ ->
                           leaveMemoryFor(holdings, demand, acceptingWorkers)
                               || leaveMemoryFor(holdings, demand, unfencedWorkers)));

@@ -351,6 +351,10 @@ public final class TaskGraph {
 
   /** Returns the paths of the outputs of {@code producer} that {@code consumer} gets copies of. */
   public Stream<String> getInputPaths(int consumer, int producer) {
+    Supplier<Map<Integer, List<String>>> index = getNode(consumer).inputPathsByProducer;
+    if (index != null && !hasSharedWorkspace()) {
+      return index.get().getOrDefault(producer, List.of()).stream();
+    }
     return getPrivateInputs(consumer).getArtifactInputsList().stream()
         .filter(input -> input.getProducer() == producer)
         .map(ArtifactInput::getPath);

@@ -1,14 +1,19 @@
 package dev.freezeframe.coordinator.state;
 
+import dev.freezeframe.protocol.ArtifactInput;
 import dev.freezeframe.protocol.FanIn;
 import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.TaskPlan;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks and indexes that the versions of a {@link TaskGraph} share. Tasks are only appended,
@@ -31,7 +36,12 @@ final class TaskStore {
     volatile int[] dependents = TaskLists.EMPTY;
     volatile int[] orderedDependents = TaskLists.EMPTY;
     volatile int[] senders = TaskLists.EMPTY;
+
+    /** Set only for a task with many inputs, where a search per producer takes quadratic time. */
+    @Nullable Supplier<Map<Integer, List<String>>> inputPathsByProducer;
   }
+
+  private static final int MAX_UNINDEXED_INPUT_COUNT = 64;
 
   final Map<String, Integer> indexesByName = new ConcurrentHashMap<>();
 
@@ -65,6 +75,9 @@ final class TaskStore {
     node.priority = task.getPriority();
     node.dependencyCount = task.getDependenciesCount();
     node.hasHighFanIn = FanIn.isHigh(task);
+    if (task.getArtifactInputsCount() > MAX_UNINDEXED_INPUT_COUNT) {
+      node.inputPathsByProducer = new Lazy<>(() -> indexInputPaths(task));
+    }
     taskBytes += task.getSerializedSize();
     hasChannels |= task.getReceiversCount() > 0;
     takesOneSlotPerTask &= node.requirements.getMilliCpus() == TaskGraph.MILLI_CPUS_PER_SLOT;
@@ -80,6 +93,14 @@ final class TaskStore {
       channelCycles.put(task.getChannelCycle(), TaskLists.appendTask(cycle, index));
     }
     addReverseEdges(task, index);
+  }
+
+  private static Map<Integer, List<String>> indexInputPaths(TaskPlan task) {
+    return task.getArtifactInputsList().stream()
+        .collect(
+            Collectors.groupingBy(
+                ArtifactInput::getProducer,
+                Collectors.mapping(ArtifactInput::getPath, Collectors.toUnmodifiableList())));
   }
 
   private void addReverseEdges(TaskPlan task, int index) {
