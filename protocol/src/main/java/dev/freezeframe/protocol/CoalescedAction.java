@@ -9,8 +9,8 @@ public final class CoalescedAction {
   private final Runnable action;
   private boolean requested;
 
-  public CoalescedAction(ControlThread thread, Runnable action) {
-    this.executor = thread;
+  public CoalescedAction(Executor executor, Runnable action) {
+    this.executor = executor;
     this.action = action;
   }
 

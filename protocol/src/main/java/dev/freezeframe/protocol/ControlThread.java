@@ -15,6 +15,14 @@ public interface ControlThread extends Executor {
   @Override
   void execute(Runnable action);
 
+  /**
+   * Like {@link #execute}, but the action may overtake those that are not urgent. It is for the
+   * steps of a debugger's command, each of which would wait for the whole queue.
+   */
+  default void executeUrgently(Runnable action) {
+    execute(action);
+  }
+
   /** Runs the action on this thread once the delay has passed. */
   void schedule(Duration delay, Runnable action);
 }

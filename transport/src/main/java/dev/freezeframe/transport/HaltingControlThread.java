@@ -2,6 +2,8 @@ package dev.freezeframe.transport;
 
 import dev.freezeframe.protocol.ControlThread;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +20,11 @@ public final class HaltingControlThread implements ControlThread {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HaltingControlThread.class);
 
+  /** After this many urgent actions, one of the others has its turn. */
+  private static final int MAX_CONSECUTIVE_URGENT_ACTIONS = 16;
+
   private final ScheduledExecutorService executor;
+  private final Queue<Runnable> urgentActions = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
 
   public HaltingControlThread(ScheduledExecutorService executor) {
@@ -33,10 +39,17 @@ public final class HaltingControlThread implements ControlThread {
   @Override
   public void execute(Runnable action) {
     try {
-      executor.execute(() -> runInline(action));
+      executor.execute(() -> runBeforeUrgentActions(action));
     } catch (RejectedExecutionException e) {
       LOGGER.debug("action dropped during shutdown", e);
     }
+  }
+
+  @Override
+  public void executeUrgently(Runnable action) {
+    urgentActions.add(action);
+    // The action runs after this one at the latest.
+    execute(() -> {});
   }
 
   @Override
@@ -44,9 +57,20 @@ public final class HaltingControlThread implements ControlThread {
     try {
       var _ =
           executor.schedule(
-              () -> runInline(action), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+              () -> runBeforeUrgentActions(action),
+              TimeUnit.NANOSECONDS.convert(delay),
+              TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException e) {
       LOGGER.debug("timer dropped during shutdown", e);
+    }
+  }
+
+  private void runBeforeUrgentActions(Runnable action) {
+    runInline(action);
+    for (int count = 0;
+        count < MAX_CONSECUTIVE_URGENT_ACTIONS && !urgentActions.isEmpty();
+        count++) {
+      runInline(urgentActions.remove());
     }
   }
 

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -70,10 +71,15 @@ final class ControlThreadService implements CoordinatorService {
   }
 
   private <T> CompletableFuture<T> awaitLeader(Function<Leader, CompletableFuture<T>> request) {
+    return awaitLeader(thread, request);
+  }
+
+  private <T> CompletableFuture<T> awaitLeader(
+      Executor executor, Function<Leader, CompletableFuture<T>> request) {
     return CompletableFuture.completedFuture(currentLeader)
         .thenComposeAsync(
             leader -> request.apply(leader.get().orElseThrow(RefusalException::createNotLeader)),
-            thread);
+            executor);
   }
 
   private <T> CompletableFuture<T> callRun(String runId, BiFunction<Leader, Run, T> request) {
@@ -84,7 +90,13 @@ final class ControlThreadService implements CoordinatorService {
   /** Passes the run to {@code request} once its committed records have been applied. */
   private <T> CompletableFuture<T> awaitRunState(
       String runId, BiFunction<Leader, Run, CompletableFuture<T>> request) {
+    return awaitRunState(thread, runId, request);
+  }
+
+  private <T> CompletableFuture<T> awaitRunState(
+      Executor executor, String runId, BiFunction<Leader, Run, CompletableFuture<T>> request) {
     return awaitLeader(
+        executor,
         leader ->
             records
                 .awaitRun(runId)
@@ -155,7 +167,9 @@ final class ControlThreadService implements CoordinatorService {
   public CompletableFuture<CommandResult> executeCommand(
       String runId, EpochCommand command, Duration timeout) {
     return awaitRunState(
-        runId, (leader, run) -> new CommandExecution(leader, run, command, timeout).start());
+        thread::executeUrgently,
+        runId,
+        (leader, run) -> new CommandExecution(leader, run, command, timeout).start());
   }
 
   @Override

@@ -56,6 +56,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   private final Sessions sessions;
   private final Consumer<Assignment.Builder> clockDescriber;
   private final CoalescedAction flush;
+  private final CoalescedAction directiveFlush;
   private final CoalescedAction budgetRefill;
   private final SequencedMap<WorkerSession, PendingFrame> pendingFrames = new LinkedHashMap<>();
 
@@ -78,6 +79,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
     this.sessions = sessions;
     this.frameBudget = pacedFramesPerInterval;
     this.flush = new CoalescedAction(thread, this::sendPendingFrames);
+    this.directiveFlush = new CoalescedAction(thread::executeUrgently, this::sendUrgentFrames);
     this.budgetRefill =
         new CoalescedAction(
             thread,
@@ -160,6 +162,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
     // No request waits for the last directive, which comes with the reaping of every live attempt.
     if (!RunStates.isFinished(run.getHeader())) {
       urgentSessions.add(session);
+      directiveFlush.request();
     }
   }
 
@@ -199,9 +202,13 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
     return getPendingFrame(session);
   }
 
-  private void sendPendingFrames() {
+  private void sendUrgentFrames() {
     urgentSessions.forEach(this::sendFrame);
     urgentSessions.clear();
+  }
+
+  private void sendPendingFrames() {
+    sendUrgentFrames();
     while (frameBudget > 0 && !pendingFrames.isEmpty()) {
       budgetRefill.request();
       if (updatedSessions.isEmpty()) {

@@ -60,7 +60,7 @@ final class DirectiveBroadcaster implements StateListener {
     this.isAnswerMissing = isAnswerMissing;
     this.flush =
         new CoalescedAction(
-            thread,
+            thread::executeUrgently,
             () -> {
               changedRuns.forEach(this::broadcastDirective);
               changedRuns.clear();

@@ -153,7 +153,7 @@ final class Leader {
   private void onEpochReport(Run run, EpochReport report) {
     directives.onReport(run, report);
     freezes.onReport(run, report);
-    waiters.onRunChanged(run);
+    waiters.onEpochProgress(run);
   }
 
   boolean isLive(Incarnation worker) {

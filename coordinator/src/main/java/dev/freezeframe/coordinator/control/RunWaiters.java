@@ -1,5 +1,6 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.coordinator.applier.RunManager;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
@@ -24,6 +25,7 @@ final class RunWaiters implements StateListener {
 
   private final ControlThread thread;
   private final CoalescedAction check;
+  private final CoalescedAction urgentCheck;
   private final Map<String, Map<Long, Waiter>> waitersByRun = new LinkedHashMap<>();
   private final Set<Run> changedRuns = new LinkedHashSet<>();
   private final ClusterState cluster;
@@ -33,6 +35,7 @@ final class RunWaiters implements StateListener {
     this.cluster = cluster;
     this.thread = thread;
     this.check = new CoalescedAction(thread, this::checkChangedRuns);
+    this.urgentCheck = new CoalescedAction(thread::executeUrgently, this::checkChangedRuns);
   }
 
   /** Completes when {@code condition} holds or {@code timeout} has passed. */
@@ -58,16 +61,27 @@ final class RunWaiters implements StateListener {
     }
   }
 
-  void onRunChanged(Run run) {
+  /** The run's state, or a worker's answer to it, is what a debugger's command waits for. */
+  void onEpochProgress(Run run) {
+    boolean hasHadCommand =
+        run.getHeader().getDirectiveVersion() > RunManager.FIRST_DIRECTIVE_VERSION;
+    requestCheck(run, hasHadCommand ? urgentCheck : check);
+  }
+
+  private void onRunChanged(Run run) {
+    requestCheck(run, check);
+  }
+
+  private void requestCheck(Run run, CoalescedAction action) {
     if (!waitersByRun.getOrDefault(run.getId(), Map.of()).isEmpty()) {
       changedRuns.add(run);
-      check.request();
+      action.request();
     }
   }
 
   @Override
   public void onHeaderChanged(Run run, RunHeader previous) {
-    onRunChanged(run);
+    onEpochProgress(run);
   }
 
   @Override

@@ -29,6 +29,11 @@ final class TermThread implements ControlThread {
   }
 
   @Override
+  public void executeUrgently(Runnable action) {
+    thread.executeUrgently(() -> runInTerm(action));
+  }
+
+  @Override
   public void schedule(Duration delay, Runnable action) {
     thread.schedule(delay, () -> runInTerm(action));
   }

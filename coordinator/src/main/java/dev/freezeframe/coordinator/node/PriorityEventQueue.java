@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * events of other sources, but never one of its own source: those inherit its priority.
  *
  * <p>Only one slice of events is in the executor's queue, so however many wait here, they delay its
- * other work by one slice. Thread-safe.
+ * other work by one slice. A further slice, which ends with the last {@link Priority#DEBUGGER}
+ * event, may be in its urgent queue. Thread-safe.
  */
 final class PriorityEventQueue {
   /** In descending order of urgency. */
@@ -39,6 +40,7 @@ final class PriorityEventQueue {
   }
 
   private final Executor executor;
+  private final Executor urgentExecutor;
   private final int maxEventsPerSlice;
   private final IntConsumer backlogListener;
   private final Map<String, Queue<Event>> eventsBySource = new HashMap<>();
@@ -48,9 +50,15 @@ final class PriorityEventQueue {
 
   private int waitingEventCount;
   private boolean isSliceScheduled;
+  private boolean isUrgentSliceScheduled;
 
   /** After each slice, {@code backlogListener} gets the number of events that still wait. */
-  PriorityEventQueue(Executor executor, int maxEventsPerSlice, IntConsumer backlogListener) {
+  PriorityEventQueue(
+      Executor executor,
+      Executor urgentExecutor,
+      int maxEventsPerSlice,
+      IntConsumer backlogListener) {
+    this.urgentExecutor = urgentExecutor;
     this.executor = executor;
     this.maxEventsPerSlice = maxEventsPerSlice;
     this.backlogListener = backlogListener;
@@ -65,29 +73,55 @@ final class PriorityEventQueue {
       isSliceScheduled = true;
       executor.execute(this::runSlice);
     }
+    if (priority == Priority.DEBUGGER && !isUrgentSliceScheduled) {
+      isUrgentSliceScheduled = true;
+      urgentExecutor.execute(this::runUrgentSlice);
+    }
   }
 
   private void runSlice() {
+    runEvents(Priority.NORMAL);
+    backlogListener.accept(finishSlice());
+  }
+
+  private void runUrgentSlice() {
+    runEvents(Priority.DEBUGGER);
+    finishUrgentSlice();
+  }
+
+  private void runEvents(Priority lowestPriority) {
     for (int index = 0; index < maxEventsPerSlice; index++) {
-      Runnable action = takeAction();
+      Runnable action = takeAction(lowestPriority);
       if (action == null) {
         break;
       }
       action.run();
     }
-    backlogListener.accept(finishSlice());
   }
 
-  private synchronized @Nullable Runnable takeAction() {
-    for (Queue<Event> events : eventsByPriority.values()) {
+  private synchronized @Nullable Runnable takeAction(Priority lowestPriority) {
+    Event event = findMostUrgentEvent(lowestPriority);
+    return event == null ? null : takeOldestAction(event.source);
+  }
+
+  private @Nullable Event findMostUrgentEvent(Priority lowestPriority) {
+    for (Map.Entry<Priority, Queue<Event>> entry : eventsByPriority.entrySet()) {
+      Queue<Event> events = entry.getValue();
       while (!events.isEmpty() && events.element().action == null) {
         events.remove();
       }
-      if (!events.isEmpty()) {
-        return takeOldestAction(events.element().source);
+      if (!events.isEmpty() && entry.getKey().compareTo(lowestPriority) <= 0) {
+        return events.element();
       }
     }
     return null;
+  }
+
+  private synchronized void finishUrgentSlice() {
+    isUrgentSliceScheduled = findMostUrgentEvent(Priority.DEBUGGER) != null;
+    if (isUrgentSliceScheduled) {
+      urgentExecutor.execute(this::runUrgentSlice);
+    }
   }
 
   private Runnable takeOldestAction(String source) {

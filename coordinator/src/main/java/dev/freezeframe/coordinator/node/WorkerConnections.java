@@ -55,7 +55,9 @@ final class WorkerConnections {
    */
   WorkerConnections(
       ControlThread thread, IntConsumer workerCountListener, IntConsumer backlogListener) {
-    this.events = new PriorityEventQueue(thread, MAX_EVENTS_PER_SLICE, backlogListener);
+    this.events =
+        new PriorityEventQueue(
+            thread, thread::executeUrgently, MAX_EVENTS_PER_SLICE, backlogListener);
     this.workerCountListener = workerCountListener;
   }
 

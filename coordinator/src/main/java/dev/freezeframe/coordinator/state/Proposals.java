@@ -30,6 +30,7 @@ public final class Proposals {
   private final ControlThread thread;
   private final Consumer<RecordBatch.Builder> log;
   private final CoalescedAction flush;
+  private final CoalescedAction urgentFlush;
   private final CoalescedAction deferredFlush;
   private final Deque<Batch> inFlight = new ArrayDeque<>();
   private final List<LogRecord> records = new ArrayList<>();
@@ -43,6 +44,7 @@ public final class Proposals {
     this.thread = thread;
     this.log = log;
     this.flush = new CoalescedAction(thread, this::proposeBatch);
+    this.urgentFlush = new CoalescedAction(thread::executeUrgently, this::proposeBatch);
     this.deferredFlush = new CoalescedAction(thread, MAX_DEFERRAL, this::proposeBatch);
   }
 
@@ -112,8 +114,15 @@ public final class Proposals {
     if (batchBytes >= TARGET_BATCH_BYTES) {
       proposeBatch();
     } else {
-      batchFlush.request();
+      (isAwaitedByDebugger(record) ? urgentFlush : batchFlush).request();
     }
+  }
+
+  private static boolean isAwaitedByDebugger(LogRecord record) {
+    return switch (record.getKindCase()) {
+      case EPOCH_COMMAND, BREAKPOINT_HIT, FREEZE_COMPLETED_EPOCH, STEP_ENDED_EPOCH -> true;
+      default -> false;
+    };
   }
 
   private void proposeBatch() {

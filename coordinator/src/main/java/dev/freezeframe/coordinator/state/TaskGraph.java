@@ -43,6 +43,7 @@ public final class TaskGraph {
   private final int taskCount;
   private final long taskBytes;
   private final boolean hasChannels;
+  private final boolean hasDyndepFiles;
   private final boolean takesOneSlotPerTask;
 
   // Few runs need these, so they are computed on first use, by any thread.
@@ -91,6 +92,7 @@ public final class TaskGraph {
     this.taskCount = store.taskCount;
     this.taskBytes = store.taskBytes;
     this.hasChannels = store.hasChannels;
+    this.hasDyndepFiles = store.hasDyndepFiles;
     this.takesOneSlotPerTask = store.takesOneSlotPerTask;
     this.plan = new RunPlan(settings, new IndexedList<>(taskCount, this::getTask));
   }
@@ -291,7 +293,7 @@ public final class TaskGraph {
   }
 
   public List<String> listDyndepFiles() {
-    return dyndepFiles.get();
+    return hasDyndepFiles ? dyndepFiles.get() : List.of();
   }
 
   /** Returns whether the manifest of this Ninja build was generated from one of {@code sources}. */

@@ -57,6 +57,7 @@ final class TaskStore {
   int taskCount;
   long taskBytes;
   boolean hasChannels;
+  boolean hasDyndepFiles;
   boolean takesOneSlotPerTask = true;
   private Requirements lastRequirements = Requirements.getDefaultInstance();
   private final Map<Requirements, Requirements> distinctRequirements =
@@ -80,6 +81,7 @@ final class TaskStore {
     }
     taskBytes += task.getSerializedSize();
     hasChannels |= task.getReceiversCount() > 0;
+    hasDyndepFiles |= task.getEdge().hasDyndep();
     takesOneSlotPerTask &= node.requirements.getMilliCpus() == TaskGraph.MILLI_CPUS_PER_SLOT;
     indexesByName.put(task.getName(), index);
     if (!task.getUploadId().isEmpty()) {

@@ -7,16 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class PriorityEventQueueTest {
-  private final Queue<Runnable> executorQueue = new ArrayDeque<>();
+  private final Deque<Runnable> executorQueue = new ArrayDeque<>();
   private final List<String> events = new ArrayList<>();
   private final List<Integer> backlogs = new ArrayList<>();
   private final PriorityEventQueue queue =
-      new PriorityEventQueue(executorQueue::add, /* maxEventsPerSlice= */ 2, backlogs::add);
+      new PriorityEventQueue(
+          executorQueue::add, executorQueue::addFirst, /* maxEventsPerSlice= */ 2, backlogs::add);
 
   @Test
   void otherWorkWaitsForOneSlice() {
@@ -39,6 +40,17 @@ class PriorityEventQueueTest {
     runUntilIdle();
 
     assertThat(events).containsExactly("c1", "c2", "c3", "b1", "b2", "a1", "a2", "c4");
+  }
+
+  @Test
+  void debuggerEventsOvertakeOtherWork() {
+    executorQueue.add(() -> events.add("other"));
+    List.of("a1", "b1").forEach(name -> addEvent(name, NORMAL));
+    List.of("b2", "c1").forEach(name -> addEvent(name, DEBUGGER));
+
+    runUntilIdle();
+
+    assertThat(events).containsExactly("b1", "b2", "c1", "other", "a1");
   }
 
   @Test

@@ -19,6 +19,7 @@ final class SimulatedProcess implements ControlThread {
   private final long clockOriginNanos;
   private final double clockRate;
   private final Queue<Runnable> actions = new ArrayDeque<>();
+  private final Queue<Runnable> urgentActions = new ArrayDeque<>();
   private boolean alive = true;
   private long stallEndNanos;
   private long outageStartNanos;
@@ -41,12 +42,25 @@ final class SimulatedProcess implements ControlThread {
 
   @Override
   public void execute(Runnable action) {
+    addAction(actions, action);
+  }
+
+  @Override
+  public void executeUrgently(Runnable action) {
+    addAction(urgentActions, action);
+  }
+
+  private void addAction(Queue<Runnable> queue, Runnable action) {
     if (alive) {
-      actions.add(action);
-      if (actions.size() == 1) {
+      queue.add(action);
+      if (countActions() == 1) {
         scheduleNextAction();
       }
     }
+  }
+
+  private int countActions() {
+    return actions.size() + urgentActions.size();
   }
 
   @Override
@@ -98,10 +112,11 @@ final class SimulatedProcess implements ControlThread {
 
   private void runNextAction() {
     if (isResponsive()) {
-      actions.element().run();
-      actions.remove();
+      Queue<Runnable> queue = urgentActions.isEmpty() ? actions : urgentActions;
+      queue.element().run();
+      queue.remove();
     }
-    if (alive && !actions.isEmpty()) {
+    if (alive && countActions() > 0) {
       scheduleNextAction();
     }
   }
