@@ -35,6 +35,22 @@ class TaskGraphTest {
     }
   }
 
+  @Test
+  void taskWithManyInputsHasThePathsOfEachProducer() {
+    WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
+    TaskPlan.Builder link = TaskPlan.newBuilder().setName("link");
+    for (int task = 0; task < TASK_COUNT; task++) {
+      plan.addTasksBuilder().setName("compile-" + task);
+      link.addDependencies(task).addArtifactInputsBuilder().setProducer(task).setPath(task + ".o");
+    }
+    link.addArtifactInputsBuilder().setProducer(7).setPath("7.dwo");
+    link.removeArtifactInputs(8);
+    TaskGraph graph = new TaskGraph(plan.addTasks(link).build());
+
+    assertThat(graph.getInputPaths(TASK_COUNT, 7)).containsExactly("7.o", "7.dwo");
+    assertThat(graph.getInputPaths(TASK_COUNT, 8)).isEmpty();
+  }
+
   private static void checkVersion(TaskGraph graph, List<TaskPlan> expected) {
     assertThat(graph.getPlan().getTasksList()).isEqualTo(expected);
     assertThat(graph.hasTask("task-" + expected.size())).isFalse();
