@@ -42,7 +42,9 @@ public final class ChildProcess {
 
   /** Future descendants inherit the policy. A refusal is ignored, because it costs only latency. */
   public void trySetPolicy(SchedulingPolicy policy) {
-    policy.tryApply(pid);
+    if (policy.tryApply(pid) && policy == SchedulingPolicy.BATCH) {
+      ThreadPriority.favorCriticalTask(pid);
+    }
   }
 
   /** Sends SIGKILL, unless the process has been reaped. */

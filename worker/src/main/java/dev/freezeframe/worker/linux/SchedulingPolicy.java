@@ -9,7 +9,7 @@ import java.lang.foreign.MemorySegment;
 public enum SchedulingPolicy {
   /** SCHED_OTHER. Returning to it takes CAP_SYS_NICE or an RLIMIT_NICE of 20. */
   NORMAL(0),
-  /** SCHED_BATCH, which has a normal share of the CPU but preempts no thread on waking. */
+  /** SCHED_BATCH, which has at least a normal share of the CPU but preempts no thread on waking. */
   BATCH(3),
   /** SCHED_IDLE, under which a task never delays the worker. */
   IDLE(5);

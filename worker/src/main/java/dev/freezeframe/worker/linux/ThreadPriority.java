@@ -21,6 +21,9 @@ public enum ThreadPriority {
 
   static final int PRIO_PROCESS = 0;
 
+  /** A thread with this much lower a nice value has three times the weight. */
+  private static final int CRITICAL_TASK_NICE_DECREMENT = 5;
+
   /** The system call {@code getpriority} returns this minus the nice value. */
   private static final int PRIORITY_OFFSET = 20;
 
@@ -39,6 +42,14 @@ public enum ThreadPriority {
   /** The first thread keeps its nice value, whereas a favored thread resets that of new ones. */
   public static int readInitialNiceValue() {
     return readNiceValue(Math.toIntExact(ProcessHandle.current().pid()));
+  }
+
+  /** Lets a critical task keep its core beside the worker's transfers, if that is permitted. */
+  static void favorCriticalTask(int pid) {
+    int niceValue = readInitialNiceValue() - CRITICAL_TASK_NICE_DECREMENT;
+    if (niceValue > FREEZE_PATH.niceValue) {
+      trySetNiceValue(pid, niceValue);
+    }
   }
 
   /** Returns false if the thread is gone or the change is not permitted. */

@@ -189,6 +189,16 @@ class SandboxTest {
   }
 
   @Test
+  void lowersTheNiceValueOfACriticalTaskAsFarAsTheWorkerMay() throws Exception {
+    // Without the privilege, `nice` prints a warning and keeps the value.
+    String expected =
+        new ProcessBuilder("nice", "-n", "-5", "nice").start().inputReader().readLine();
+    fixture.policy = SchedulingPolicy.BATCH;
+
+    assertThat(fixture.launchTask("nice").waitForOutput()).isEqualTo(expected + "\n");
+  }
+
+  @Test
   void runsCommandThatExceedsTheArgumentLimit() throws Exception {
     assertThat(fixture.launchTask("printf " + "é".repeat(500_000) + " | wc -c").waitForOutput())
         .isEqualTo("1000000\n");
