@@ -148,7 +148,11 @@ final class RetryPlacement {
           if (extensionCount < MAX_EXTENSION_COUNT
               && avoided.stream().anyMatch(failingMachines::isSuspect)
               && workers.hasEligibleWorkerOutside(avoided, queue.requirements)) {
-            scheduleTimeout(queue, task, filter, avoided, extensionCount + 1);
+            // Only this avoidance goes on, since the other rules may exclude all that it leaves.
+            ReadyQueue.MachineFilter extended = machine -> !avoided.contains(machine);
+            queue.addRetry(task, extended);
+            workers.markAllCapacitiesIncreased();
+            scheduleTimeout(queue, task, extended, avoided, extensionCount + 1);
           } else {
             queue.liftRestriction(task);
           }

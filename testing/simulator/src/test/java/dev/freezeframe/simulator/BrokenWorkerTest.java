@@ -7,6 +7,7 @@ import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.protocol.MachineId;
+import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
@@ -88,6 +89,37 @@ final class BrokenWorkerTest {
         .containsOnly(TaskState.Phase.SUCCEEDED);
     scenario.executeCommand(Commands.createRestart(0));
     assertThat(scenario.finishRun()).startsWith(12);
+  }
+
+  @Test
+  void retryJoinsAnotherCrashedTaskIfOnlyASuspectMachineIsLeft() {
+    var small = new Scenario(new ClusterShape(2, 2, 2, false), Interceptor.NONE);
+    small.addTask(computeFor(1000)).setRequirements(requireWorker("worker-1"));
+    small
+        .addTask(
+            attempt ->
+                List.of(
+                    attempt.getNumber() == 4
+                        ? FAIL
+                        : computeFor(attempt.getNumber() < 4 ? 1000 : 1)))
+        .setRetries(1);
+    small.addTask(FAIL).setRequirements(requireWorker(BROKEN_WORKER)).setRetries(2);
+    small.startRun();
+    for (int crash = 0; crash < 3; crash++) {
+      small.simulation.runFor(Duration.ofSeconds(5));
+      small.simulation.crashNode(small.simulation.getWorker("worker-1"), Duration.ofMillis(100));
+      small.simulation.crashNode(small.simulation.getWorker(BROKEN_WORKER), Duration.ofSeconds(1));
+    }
+
+    small.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(small.getTask(1).getPhase()).isEqualTo(TaskState.Phase.SUCCEEDED);
+    assertThat(small.getTask(1).getCurrent().getNumber()).isEqualTo(5);
+    assertThat(small.getWorkerOf(1).getId()).isEqualTo("worker-1");
+  }
+
+  private static Requirements.Builder requireWorker(String worker) {
+    return Requirements.newBuilder().setMilliCpus(1000).putLabels(SimulatedWorker.ID_LABEL, worker);
   }
 
   @Test
