@@ -221,7 +221,10 @@ final class LateAttempts {
       // If the attempt is replaced, no result ever shows that its machine is slow.
       attempt.isSaveRecorded = true;
       slowMachines.recordSave(
-          workers.getMachine(attempt.worker), attempt.outputBytes, attempt.progress.getSaveMs());
+          workers.getMachine(attempt.worker),
+          Optional.empty(),
+          attempt.outputBytes,
+          attempt.progress.getSaveMs());
     }
   }
 

@@ -38,10 +38,10 @@ final class MachineHealth {
     Termination termination = result.getTermination();
     if (termination.getCause() == Termination.Cause.SUCCESS) {
       failingMachines.recordSuccess(machine);
-      slowMachines.recordSave(
-          machine,
-          InputLocality.sumFileBytes(result.getSaved().getBundle().getEntriesList()),
-          result.getPhaseTimes().getSaveMs());
+      // The save time of an early start includes its wait for the producers.
+      if (state.getCurrent().getUncommittedInputsCount() == 0) {
+        recordSave(machine, result);
+      }
       for (WorkerId failedWorker : EarlierAttempts.listFailedWorkers(state)) {
         failingMachines.recordRefutedFailure(workers.getMachine(failedWorker));
       }
@@ -56,6 +56,17 @@ final class MachineHealth {
     } else if (EarlierAttempts.isTaskFailure(termination)) {
       failingMachines.recordTaskFailure(machine);
     }
+  }
+
+  private void recordSave(MachineId producer, AttemptResult result) {
+    slowMachines.recordSave(
+        producer,
+        result.getSaved().getHoldersList().stream()
+            .map(holder -> workers.getMachine(WorkerId.of(holder)))
+            .filter(machine -> !machine.equals(producer))
+            .findFirst(),
+        InputLocality.sumFileBytes(result.getSaved().getBundle().getEntriesList()),
+        result.getPhaseTimes().getSaveMs());
   }
 
   /** Returns why each avoided machine is avoided. */

@@ -1,15 +1,20 @@
 package dev.freezeframe.coordinator.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.math.Quantiles;
 import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -38,22 +43,12 @@ final class SlowMachines {
   private static final Duration SAVE_SAMPLE_LIFETIME = Duration.ofMinutes(1);
 
   private static final int MIN_COMPARED_COUNT = 3;
+  private static final int MIN_SLOW_PRODUCER_COUNT = 2;
   private static final double MIN_RELATIVE_SPEED = 0.01;
   private static final String COMPUTING = "computes";
 
   /** At most a tenth of the machines, the slowest, count as slow. */
   private static final int MACHINES_PER_SLOW_MACHINE = 10;
-
-  /** Sums in which each save halves the weight of the earlier ones. */
-  private static final class SaveHistory {
-    double sizeBytes;
-    double durationMs;
-    long saveCount;
-
-    double getRate() {
-      return sizeBytes / durationMs;
-    }
-  }
 
   /** A machine's speeds as fractions of the median ones. Each is 1 unless it counts as slow. */
   record Speed(double computing, double transferring) {
@@ -66,6 +61,10 @@ final class SlowMachines {
   private final RunSchedule.Timers timers;
   private final Map<WorkerId, Integer> cpuPercents = new HashMap<>();
   private final Map<MachineId, SaveHistory> saves = new HashMap<>();
+
+  /** By the machine that has got the second copy. */
+  private final Map<MachineId, SaveHistory> receipts = new HashMap<>();
+
   private Map<MachineId, String> reasons = Map.of();
 
   /** Includes the machines beyond the limit on those that count as slow. */
@@ -92,30 +91,42 @@ final class SlowMachines {
     cpuPercents.remove(worker);
   }
 
-  void recordSave(MachineId machine, long sizeBytes, long durationMs) {
+  /** {@code peer} has got the second copy. It is unknown until the save has ended. */
+  void recordSave(MachineId producer, Optional<MachineId> peer, long sizeBytes, long durationMs) {
     if (sizeBytes < MIN_SAVE_BYTES) {
       return;
     }
-    SaveHistory history = saves.computeIfAbsent(machine, _ -> new SaveHistory());
-    history.sizeBytes = history.sizeBytes / 2 + (double) sizeBytes;
-    history.durationMs = history.durationMs / 2 + (double) Math.max(1, durationMs);
-    long saveCount = ++history.saveCount;
-    if (history.durationMs < MIN_SLOW_SAVE_MS) {
-      return;
-    }
-    timers.schedule(
-        SAVE_SAMPLE_LIFETIME,
-        () -> {
-          if (history.saveCount == saveCount) {
-            saves.remove(machine, history);
-          }
-        });
+    peer.ifPresent(
+        receiver -> addSave(receipts, receiver, Optional.of(producer), sizeBytes, durationMs));
+    SaveHistory history = addSave(saves, producer, peer, sizeBytes, durationMs);
     // The consumers of this very output are about to be placed.
-    if (history.getRate() < MAX_RELATIVE_SAVE_RATE * medianSaveRate
-        && !reasons.containsKey(machine)) {
+    SaveHistory.Sum sum = history.sumSaves(_ -> true);
+    boolean lacksMedian =
+        medianSaveRate == Double.MAX_VALUE && sum.durationMs() >= MIN_SLOW_SAVE_MS;
+    if ((lacksMedian || isSlow(sum)) && !reasons.containsKey(producer)) {
       evaluateMachines();
     }
-    scheduleEvaluation();
+  }
+
+  private SaveHistory addSave(
+      Map<MachineId, SaveHistory> histories,
+      MachineId machine,
+      Optional<MachineId> otherEnd,
+      long sizeBytes,
+      long durationMs) {
+    SaveHistory history = histories.computeIfAbsent(machine, _ -> new SaveHistory());
+    long saveCount = history.addSave(otherEnd, sizeBytes, durationMs);
+    if (history.sumSaves(_ -> true).durationMs() >= MIN_SLOW_SAVE_MS) {
+      timers.schedule(
+          SAVE_SAMPLE_LIFETIME,
+          () -> {
+            if (history.getSaveCount() == saveCount) {
+              histories.remove(machine, history);
+            }
+          });
+      scheduleEvaluation();
+    }
+    return history;
   }
 
   Map<MachineId, String> getReasons() {
@@ -158,8 +169,12 @@ final class SlowMachines {
     Map<MachineId, String> nextReasons = new LinkedHashMap<>();
     Map<MachineId, Speed> nextSpeeds = new HashMap<>();
     int maxCount = Math.ceilDiv(workers.getMachineCount(), MACHINES_PER_SLOW_MACHINE);
+    List<Finding> slowCpus = findSlowCpus().toList();
     List<Finding> findings =
-        Stream.concat(findSlowCpus(), findSlowSaves())
+        Stream.concat(
+                slowCpus.stream(),
+                findSlowTransfers(
+                    slowCpus.stream().map(Finding::machine).collect(Collectors.toSet())))
             .sorted(Comparator.comparingDouble(Finding::relativeSpeed))
             .toList();
     for (Finding finding : findings) {
@@ -199,13 +214,44 @@ final class SlowMachines {
         .map(entry -> new Finding(entry.getKey(), entry.getValue() / median, COMPUTING));
   }
 
-  private Stream<Finding> findSlowSaves() {
-    double median = computeMedian(saves.values().stream().map(SaveHistory::getRate).toList());
+  /**
+   * Either end can slow a save. It is the producer's, unless the peer lacks CPU time or has been
+   * slow for other producers too.
+   */
+  private Stream<Finding> findSlowTransfers(Set<MachineId> slowCpus) {
+    double median =
+        computeMedian(
+            saves.values().stream().map(history -> history.sumSaves(_ -> true).getRate()).toList());
     medianSaveRate = median > 0 ? median : Double.MAX_VALUE;
-    return saves.entrySet().stream()
-        .filter(entry -> entry.getValue().durationMs >= MIN_SLOW_SAVE_MS)
-        .filter(entry -> entry.getValue().getRate() < MAX_RELATIVE_SAVE_RATE * median)
-        .map(entry -> new Finding(entry.getKey(), entry.getValue().getRate() / median, "saves"));
+    List<Finding> slowPeers =
+        findSlowEnds(receipts, slowCpus, "stores copies")
+            .filter(
+                finding ->
+                    requireNonNull(receipts.get(finding.machine())).countSlowEnds(this::isSlow)
+                        >= MIN_SLOW_PRODUCER_COUNT)
+            .toList();
+    Set<MachineId> slowEnds = new HashSet<>(slowCpus);
+    slowPeers.forEach(finding -> slowEnds.add(finding.machine()));
+    return Stream.concat(slowPeers.stream(), findSlowEnds(saves, slowEnds, "saves"));
+  }
+
+  private Stream<Finding> findSlowEnds(
+      Map<MachineId, SaveHistory> histories, Set<MachineId> slowOtherEnds, String activity) {
+    List<Finding> findings = new ArrayList<>();
+    histories.forEach(
+        (machine, history) -> {
+          SaveHistory.Sum sum = history.sumSaves(otherEnd -> !slowOtherEnds.contains(otherEnd));
+          if (isSlow(sum)) {
+            findings.add(new Finding(machine, sum.getRate() / medianSaveRate, activity));
+          }
+        });
+    return findings.stream();
+  }
+
+  private boolean isSlow(SaveHistory.Sum sum) {
+    return medianSaveRate != Double.MAX_VALUE
+        && sum.durationMs() >= MIN_SLOW_SAVE_MS
+        && sum.getRate() < MAX_RELATIVE_SAVE_RATE * medianSaveRate;
   }
 
   /** Returns 0, which no speed is below, if there are too few values to compare. */

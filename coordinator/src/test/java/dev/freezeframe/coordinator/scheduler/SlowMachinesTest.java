@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class SlowMachinesTest {
   private static final long GIGABYTE = 1_000_000_000;
   private static final MachineId SLOW = new MachineId("a");
+  private static final MachineId PEER = new MachineId("d");
 
   private final WorkerPool workers = new WorkerPool();
   private final List<Map.Entry<Duration, Runnable>> timers = new ArrayList<>();
@@ -28,13 +31,13 @@ class SlowMachinesTest {
   void recordNormalSaves() {
     for (String id : List.of("a", "b", "c", "d")) {
       addMachine(id);
-      machines.recordSave(new MachineId(id), GIGABYTE, 5000);
+      machines.recordSave(new MachineId(id), Optional.empty(), GIGABYTE, 5000);
     }
   }
 
   @Test
   void oneSlowSaveCountsAtOnceAndExpires() {
-    machines.recordSave(SLOW, GIGABYTE, 77_000);
+    machines.recordSave(SLOW, Optional.of(PEER), GIGABYTE, 77_000);
     assertThat(machines.getReasons())
         .containsOnly(Map.entry(SLOW, "its machine saves at 9% of the median speed"));
 
@@ -42,6 +45,38 @@ class SlowMachinesTest {
         .sorted(Map.Entry.<Duration, Runnable>comparingByKey().reversed())
         .forEach(timer -> timer.getValue().run());
     assertThat(machines.getReasons()).isEmpty();
+  }
+
+  @Test
+  void peerThatIsSlowForTwoProducersIsNamedInsteadOfThem() {
+    IntStream.range(0, 30).forEach(index -> addMachine("spare-" + index));
+    List.of("e", "f", "g")
+        .forEach(id -> machines.recordSave(new MachineId(id), Optional.empty(), GIGABYTE, 5000));
+
+    machines.recordSave(SLOW, Optional.of(PEER), GIGABYTE, 50_000);
+    machines.recordSave(new MachineId("b"), Optional.of(PEER), GIGABYTE, 50_000);
+
+    assertThat(machines.getReasons())
+        .containsOnly(Map.entry(PEER, "its machine stores copies at 10% of the median speed"));
+  }
+
+  @Test
+  void producerThatIsSlowTwiceDoesNotMakeItsPeerSlow() {
+    machines.recordSave(SLOW, Optional.of(PEER), GIGABYTE, 50_000);
+    machines.recordSave(SLOW, Optional.of(PEER), GIGABYTE, 50_000);
+
+    assertThat(machines.isSuspected(SLOW)).isTrue();
+    assertThat(machines.isSuspected(PEER)).isFalse();
+  }
+
+  @Test
+  void saveToAPeerThatLacksCpuTimeDoesNotCount() {
+    machines.recordWithheldCpu(new WorkerId(PEER.value()), 80);
+
+    machines.recordSave(SLOW, Optional.of(PEER), GIGABYTE, 77_000);
+
+    assertThat(machines.isSuspected(SLOW)).isFalse();
+    assertThat(machines.isSuspected(PEER)).isTrue();
   }
 
   @Test
@@ -72,7 +107,7 @@ class SlowMachinesTest {
 
   @Test
   void slowSmallSaveDoesNotCount() {
-    machines.recordSave(SLOW, 1000, 77_000);
+    machines.recordSave(SLOW, Optional.of(PEER), 1000, 77_000);
 
     assertThat(machines.getReasons()).isEmpty();
   }
