@@ -9,7 +9,7 @@ import java.util.Deque;
  * lost while the worker is throttled or stopped. It takes the median of the latest intervals, so a
  * single stall does not count. Not thread-safe.
  */
-final class CpuShareMeter {
+public final class CpuShareMeter {
   private static final int INTERVAL_COUNT = 5;
 
   /**
@@ -18,8 +18,12 @@ final class CpuShareMeter {
    */
   private static final double MIN_DEMAND_SHARE = 0.75;
 
-  /** An avoided machine may never be busy, so it could never show that it has recovered. */
-  private static final int MAX_IDLE_INTERVAL_COUNT = 30;
+  /**
+   * An avoided machine may never be busy, so it could never show that it has recovered. The limit
+   * is long, because a slow machine that gets a single task after it is not busy, and stays
+   * unnoticed.
+   */
+  private static final int MAX_IDLE_INTERVAL_COUNT = 300;
 
   private final Deque<Double> stolenShares = createHistory();
   private final Deque<Double> stoppedShares = createHistory();
@@ -32,7 +36,7 @@ final class CpuShareMeter {
    * Takes the machine's cumulative times, and the share of the interval in which the worker's
    * timers have run. Returns the withheld percentage.
    */
-  int recordInterval(long busyMs, long stolenMs, long idleMs, double runningShare) {
+  public int recordInterval(long busyMs, long stolenMs, long idleMs, double runningShare) {
     double demandMs = (double) (busyMs - lastBusyMs + stolenMs - lastStolenMs);
     if (demandMs > MIN_DEMAND_SHARE * (demandMs + (double) (idleMs - lastIdleMs))) {
       idleIntervalCount = 0;

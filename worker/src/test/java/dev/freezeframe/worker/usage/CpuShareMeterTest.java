@@ -39,7 +39,7 @@ class CpuShareMeterTest {
         .forEach(second -> meter.recordInterval(400L * second, 600L * second, 0, 1));
 
     int[] percents =
-        IntStream.rangeClosed(1, 32)
+        IntStream.rangeClosed(1, 302)
             .map(second -> meter.recordInterval(2000, 3000, 1000L * second, 1))
             .toArray();
 
