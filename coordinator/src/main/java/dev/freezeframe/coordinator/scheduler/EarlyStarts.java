@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Finds the tasks of one run that can start on a machine while their producers are still saving
- * from it. They take only slots that no ready task can use. See {@link UncommittedInputs}.
+ * from it. They yield to ready tasks of at least their priority. See {@link UncommittedInputs}.
  */
 final class EarlyStarts {
   /** Keeps a search independent of the fan-in and the fan-out. */

@@ -26,9 +26,27 @@ final class PlacementPass {
     /** Where the first queue's search has failed. For the rest of its turns it claims workers. */
     private Optional<WorkerPool.Scope> exhaustedScope = Optional.empty();
 
+    /** The workers that may still take an early consumer in this pass. */
+    private final Deque<WorkerId> earlyWorkers = new ArrayDeque<>();
+
     Candidate(RunSchedule schedule) {
       this.schedule = schedule;
       this.queues = new ArrayDeque<>(schedule.getQueues());
+      if (schedule.earlyStarts.hasOutputs()) {
+        earlyWorkers.addAll(workers.listWorkersWithIncreasedCapacity());
+      }
+    }
+
+    /** An early consumer overtakes only the ready tasks with shorter remaining paths. */
+    private boolean placeEarlyConsumer(ReadyQueue queue) {
+      while (!earlyWorkers.isEmpty() && !queue.isEmpty()) {
+        long minPriority = schedule.getRun().getGraph().getPriority(queue.getFirstTask()) + 1;
+        if (placer.placeEarlyConsumer(schedule, earlyWorkers.getFirst(), minPriority)) {
+          return true;
+        }
+        earlyWorkers.removeFirst();
+      }
+      return false;
     }
 
     /** Places a task of the first queue, or claims a worker for one, or else removes that queue. */
@@ -39,7 +57,7 @@ final class PlacementPass {
             queue.waitingForCapacity
                 ? WorkerPool.Scope.CAPACITY_INCREASED
                 : WorkerPool.Scope.AVAILABLE;
-        if (placer.placeFirstTask(schedule, queue, scope)) {
+        if (placeEarlyConsumer(queue) || placer.placeFirstTask(schedule, queue, scope)) {
           loans.recordPlacement(schedule);
           return;
         }

@@ -473,8 +473,9 @@ final class RunSchedule {
         : Optional.empty();
   }
 
-  Optional<Integer> findEarlyConsumer(WorkerId worker) {
-    return earlyStarts.findConsumer(worker, this::mayPlaceBeforeReady);
+  Optional<Integer> findEarlyConsumer(WorkerId worker, long minPriority) {
+    return earlyStarts.findConsumer(
+        worker, task -> getPriority(task) >= minPriority && mayPlaceBeforeReady(task));
   }
 
   boolean mayPlaceBeforeReady(int task) {

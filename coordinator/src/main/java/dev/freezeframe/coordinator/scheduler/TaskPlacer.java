@@ -41,12 +41,18 @@ final class TaskPlacer {
       return;
     }
     for (WorkerId worker : workers.listWorkersWithIncreasedCapacity()) {
-      for (Optional<Integer> task = schedule.findEarlyConsumer(worker);
-          task.isPresent();
-          task = schedule.findEarlyConsumer(worker)) {
-        placeGroup(schedule, List.of(task.get()), worker);
+      boolean placed = true;
+      while (placed) {
+        placed = placeEarlyConsumer(schedule, worker, /* minPriority= */ 0);
       }
     }
+  }
+
+  boolean placeEarlyConsumer(RunSchedule schedule, WorkerId worker, long minPriority) {
+    return schedule
+        .findEarlyConsumer(worker, minPriority)
+        .filter(task -> placeGroup(schedule, List.of(task), worker))
+        .isPresent();
   }
 
   /** Assigns {@code task}, which a proposed record will make ready, if {@code worker} is free. */

@@ -15,7 +15,10 @@ import dev.freezeframe.protocol.Termination;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A consumer starts while the replication of its producer's output is blocked. */
 final class EarlyStartTest {
@@ -48,6 +51,22 @@ final class EarlyStartTest {
     assertThat(scenario.getTask(CONSUMER).getCurrent().getResult().getPhaseTimes().getSaveMs())
         .as("the save time, with the wait for the producer")
         .isGreaterThan(3000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, ASSIGNED", "0, PENDING"})
+  void consumerOvertakesOnlyReadyTasksWithShorterPaths(long priority, TaskState.Phase phase) {
+    scenario.addTask(computeFor(1)).addOutputs("output").setPriority(20);
+    scenario
+        .addTask(computeFor(100))
+        .addDependencies(PRODUCER)
+        .setRequirements(Requirements.newBuilder().setMilliCpus(500))
+        .setPriority(priority);
+    IntStream.range(0, 40).forEach(_ -> scenario.addTask(computeFor(2)).setPriority(5));
+
+    startWithBlockedReplication();
+
+    assertThat(scenario.getTask(CONSUMER).getPhase()).isEqualTo(phase);
   }
 
   @Test
