@@ -122,8 +122,9 @@ public final class ReplicaSelector {
     }
     // The peer's other transfers compete for at most as long as this one lasts.
     long competingBytes = Math.min(status.getIncomingBytes(), sizeBytes);
-    return new Candidate(
-        peer, (sizeBytes + competingBytes / 2.0) / estimateRate(peer, sizeBytes), availableBytes);
+    // A transfer needs CPU time, and the peer may have lost it since its rate was measured.
+    double rate = estimateRate(peer, sizeBytes) * (100 - status.getWithheldCpuPercent()) / 100;
+    return new Candidate(peer, (sizeBytes + competingBytes / 2.0) / rate, availableBytes);
   }
 
   private double estimateRate(WorkerAddress peer, long sizeBytes) {

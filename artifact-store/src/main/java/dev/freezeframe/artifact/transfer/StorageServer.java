@@ -42,6 +42,7 @@ public final class StorageServer {
   private final BlobFetcher fetcher;
   private final BlobSender sender;
   private final AtomicInteger largeUploadCount = new AtomicInteger();
+  private volatile int withheldCpuPercent;
 
   /** Computes the last reply of a stream. */
   @FunctionalInterface
@@ -58,6 +59,10 @@ public final class StorageServer {
     this.sender = new BlobSender(store, fetcher, isBusy);
   }
 
+  public void setWithheldCpuPercent(int percent) {
+    withheldCpuPercent = percent;
+  }
+
   public void registerMethods(RpcServer server) {
     server.registerStream(
         StorageMethods.GET_BLOBS, (_, request, stream) -> sender.sendBlobs(request, stream));
@@ -70,6 +75,7 @@ public final class StorageServer {
                 .setAvailableBytes(store.getSpace().getAvailableBytes())
                 .setHeadroomBytes(store.getSpace().getHeadroomBytes())
                 .setIncomingBytes(store.getSpace().getIncomingBytes())
+                .setWithheldCpuPercent(withheldCpuPercent)
                 .build());
     registerHandler(
         server,

@@ -37,6 +37,23 @@ class ReplicaSelectorTest extends TransferFixture {
   }
 
   @Test
+  void ranksAPeerThatLacksCpuTimeBelowOneThatWasSlower() {
+    assumeTrue(
+        peer.store.getSpace().getAvailableBytes() > 3 * peer.store.getSpace().getHeadroomBytes(),
+        "peers with little space are ranked by space alone");
+    ReplicaSelector selector = new ReplicaSelector(holder.client);
+    List<WorkerAddress> peers = List.of(peer.address, consumer.address);
+    selector.recordUpload(peer.address, STRIPED_BYTES, Duration.ofSeconds(4));
+    selector.recordUpload(consumer.address, STRIPED_BYTES, Duration.ofSeconds(5));
+
+    peer.storageServer.setWithheldCpuPercent(50);
+    holder.client.getMonitor().refreshStatuses(peers).join();
+
+    assertThat(selector.rankPeers(peers, STRIPED_BYTES))
+        .containsExactly(consumer.address, peer.address);
+  }
+
+  @Test
   void refusesAConsumerAsReplicaIfItIsDownOrLacksSpace() throws Exception {
     ReplicaSelector selector = new ReplicaSelector(holder.client);
     peer.close();

@@ -46,6 +46,7 @@ final class StorageNode implements RpcServer, Closeable {
   final PinnedBundles pins;
   final StorageClient client;
   final BlobFetcher fetcher;
+  final StorageServer storageServer;
   final WorkerAddress address;
   final AtomicInteger blobRequestCount = new AtomicInteger();
   final AtomicInteger forwardingRequestCount = new AtomicInteger();
@@ -93,15 +94,16 @@ final class StorageNode implements RpcServer, Closeable {
     pins = new PinnedBundles(store, Incarnation.newBuilder().setWorker(id).build(), () -> {});
     client = new StorageClient(transport.getRpcClient());
     fetcher = new BlobFetcher(store, client, address);
-    new StorageServer(
+    storageServer =
+        new StorageServer(
             store,
             pins,
             fetcher,
             () -> {
               forwardingRequestCount.incrementAndGet();
               return busy;
-            })
-        .registerMethods(this);
+            });
+    storageServer.registerMethods(this);
   }
 
   Bundle saveTree(Path file, Optional<StorageNode> peer, WorkerAddress... forwarders)

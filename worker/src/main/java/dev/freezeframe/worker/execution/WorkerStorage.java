@@ -34,6 +34,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -57,6 +58,8 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
   private final DigestCache digests = new DigestCache();
 
   /** Opens the store below {@code dataDirectory}. */
+  private volatile Optional<StorageServer> storageServer = Optional.empty();
+
   public WorkerStorage(
       Transport transport, WorkerConfig config, Incarnation incarnation, Path dataDirectory)
       throws IOException {
@@ -90,7 +93,9 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
 
   /** Serves the store to other nodes. While {@code isBusy} holds, it forwards no large blobs. */
   public void registerMethods(RpcServer server, BooleanSupplier isBusy) {
-    new StorageServer(store, pins, fetcher, isBusy).registerMethods(server);
+    var storage = new StorageServer(store, pins, fetcher, isBusy);
+    storage.registerMethods(server);
+    storageServer = Optional.of(storage);
     StorageServer.registerHandler(
         server, StorageMethods.READ_LOG, (request, _) -> logs.readPage(request));
     StorageServer.registerHandler(
@@ -114,6 +119,11 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
           layers.prefetchLayer(request);
           return Empty.getDefaultInstance();
         });
+  }
+
+  /** Lets other workers prefer faster peers for their replicas. Any thread may call it. */
+  public void setWithheldCpuPercent(int percent) {
+    storageServer.ifPresent(server -> server.setWithheldCpuPercent(percent));
   }
 
   /** Tells {@code listener}, on another thread, when disk space becomes low or sufficient. */

@@ -220,7 +220,10 @@ public final class WorkerNode implements AutoCloseable {
     controller.start();
     diskStalls.start(controller::setDiskStalled);
     usage.setWithheldCpuListener(
-        percent -> controlThread.execute(() -> controller.setWithheldCpuPercent(percent)));
+        percent -> {
+          storage.setWithheldCpuPercent(percent);
+          controlThread.execute(() -> controller.setWithheldCpuPercent(percent));
+        });
     storage.monitorDiskSpace(
         isLow -> controlThread.execute(() -> controller.setLowDiskSpace(isLow)));
     storage.setUnreachableListener(channels::probeWorker);
