@@ -28,6 +28,11 @@
       <artifactId>freezeframe-workflow</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.freezeframe</groupId>
+      <artifactId>freezeframe-benchmarks</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Classifies the tasks that read a producer's outputs, which decides where its replica goes. */
-final class OutputConsumers {
+public final class OutputConsumers {
   /** With fewer, a worker of a large cluster rarely gets two of them. */
   private static final int MIN_HOT_DEPENDENT_COUNT = 32;
 
@@ -48,7 +48,7 @@ final class OutputConsumers {
    * producers. The inputs of a task with a high fan-in are prefetched instead, because one disk
    * should not hold all of their replicas.
    */
-  static OptionalInt findJoiningTask(TaskGraph graph, int producer) {
+  public static OptionalInt findJoiningTask(TaskGraph graph, int producer) {
     int[] dependents = graph.getDependents(producer);
     if (dependents.length != 1 || graph.hasHighFanIn(dependents[0])) {
       return OptionalInt.empty();

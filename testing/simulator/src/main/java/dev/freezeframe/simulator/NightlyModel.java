@@ -1,197 +1,290 @@
 package dev.freezeframe.simulator;
 
-import dev.freezeframe.protocol.AttemptState;
+import static java.util.Objects.requireNonNull;
+
+import dev.freezeframe.benchmarks.workload.GeneratedTask;
+import dev.freezeframe.benchmarks.workload.NightlyWorkloadGenerator;
+import dev.freezeframe.coordinator.control.CoordinatorService;
+import dev.freezeframe.coordinator.state.RunStates;
+import dev.freezeframe.coordinator.state.RunView;
+import dev.freezeframe.coordinator.storage.OutputConsumers;
+import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
-import dev.freezeframe.protocol.RunSnapshot;
-import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkflowPlan;
-import dev.freezeframe.worker.channel.endpoint.Request;
 import dev.freezeframe.workflow.WorkflowPlanner;
+import dev.freezeframe.workflow.WorkflowReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A build with the proportions, durations and sizes of the nightly benchmark, on one-slot machines.
- * Its tests send to one collector. Transfers have a fixed rate, and do not compete.
+ * One build of the nightly benchmark's own workflow, by the production coordinator and worker
+ * controllers, on {@link NightlyHardware}. It checks no invariant, so the full size takes seconds.
  */
 final class NightlyModel {
-  private static final int TASKS_PER_MACHINE = 15;
-  private static final double MEDIAN_CPU_MS = 1_700;
-  private static final double MAX_CPU_MS = 60_000;
-  private static final double MEDIAN_LARGE_OUTPUT_BYTES = 145e6;
-  private static final double MAX_SIZE_FACTOR = 10;
-  private static final long SMALL_OUTPUT_BYTES = 60_000;
-  private static final Duration TIMEOUT = Duration.ofHours(1);
+  static final int FULL_MACHINE_COUNT = 496;
 
-  /** What the slow machines lack. */
-  enum Slowness {
-    NONE,
-    /** They compute, save and fetch at a fifth of the speed, and report stolen CPU time. */
-    CPU,
-    /** They save and fetch at a tenth of the speed, and report nothing. */
-    TRANSFERS
-  }
-
-  /** What the scheduler may do with a late attempt. */
-  enum Policy {
-    WAIT,
-    MOVE,
-    /** Every task has {@code speculate: true}. Tests are still moved, since they have channels. */
-    DUPLICATE
-  }
+  private static final double ESTIMATED_BYTES_PER_SECOND = 89e6;
+  private static final double SLOWDOWN_FACTOR = 5;
+  private static final int MIN_HOT_DEPENDENT_COUNT = 32;
+  private static final Duration START_DELAY = Duration.ofSeconds(5);
+  private static final Duration VIEW_INTERVAL = Duration.ofMillis(100);
+  private static final Duration TIMEOUT = Duration.ofMinutes(6);
 
   /**
-   * @param tailSeconds from when 90% of the machines had ended their last attempt
+   * @param slowPercent the machines that are five times slower
+   * @param lostPercent the machines that are lost at {@code lossTime}
+   * @param hasNotice whether their workers get SIGTERM
    */
-  record Outcome(double totalSeconds, double tailSeconds, int extraAttemptCount) {}
+  record Settings(
+      int machineCount,
+      boolean hasEstimates,
+      boolean replacesLateAttempts,
+      boolean mayLowerNice,
+      double slowPercent,
+      double lostPercent,
+      Duration lossTime,
+      boolean hasNotice) {}
 
-  private final SplittableRandom random;
-  private final Simulation simulation;
-  private final List<TaskPlan.Builder> tasks = new ArrayList<>();
-  private final List<List<Instruction>> programs = new ArrayList<>();
+  final NightlyLeader leader;
+  final NightlyHardware hardware;
+  final List<NightlyMachine> machines = new ArrayList<>();
+  final List<NightlyAttempt> attempts = new ArrayList<>();
 
-  NightlyModel(long seed, int machineCount, Policy policy, boolean hasEstimates) {
-    random = new SplittableRandom(seed);
-    Interceptor interceptor =
-        new Interceptor() {
-          @Override
-          public boolean replacesLateAttempts() {
-            return policy != Policy.WAIT;
-          }
-        };
-    simulation =
-        new Simulation(
-            new EventQueue(seed),
-            new ClusterShape(machineCount, machineCount, 1, false),
-            interceptor);
-    addTasks(machineCount * TASKS_PER_MACHINE);
-    for (TaskPlan.Builder task : tasks) {
-      task.setSpeculate(policy == Policy.DUPLICATE);
-      if (!hasEstimates) {
-        task.clearEstimatedDurationMs();
-      }
+  private final Settings settings;
+  private final EventQueue events;
+  private final List<GeneratedTask> tasks;
+  private final WorkflowPlan plan;
+  private final Map<WorkerId, NightlyWorker> workers = new HashMap<>();
+  private @Nullable RunView view;
+
+  NightlyModel(long seed, Settings settings) {
+    this.settings = settings;
+    events = new EventQueue(seed);
+    int taskCount =
+        NightlyWorkloadGenerator.FULL_TASK_COUNT * settings.machineCount() / FULL_MACHINE_COUNT;
+    var workload =
+        new NightlyWorkloadGenerator(
+                taskCount,
+                NightlyWorkloadGenerator.FULL_MEAN_OUTPUT_BYTES,
+                1,
+                Duration.ofSeconds(1))
+            .generateWorkload(seed)
+            .omitProgram();
+    if (settings.hasEstimates()) {
+      workload.addDurationEstimates(ESTIMATED_BYTES_PER_SECOND, new SplittableRandom(seed).split());
+    }
+    tasks = workload.getTasks();
+    try {
+      Path file = workload.writeFile(Path.of(System.getProperty("java.io.tmpdir")));
+      plan = WorkflowPlanner.planWorkflow(WorkflowReader.read(file).toPlan(List.of()));
+      Files.delete(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    leader = new NightlyLeader(this, events, settings.replacesLateAttempts());
+    hardware = new NightlyHardware(events, machines);
+    for (int index = 0; index < settings.machineCount(); index++) {
+      addMachine(new MachineId("machine-" + index));
     }
   }
 
-  /** The slow machines are slow from the start. */
-  Outcome runBuild(Slowness slowness, int slowMachineCount) {
-    simulation.runFor(Duration.ofSeconds(1));
-    List<SimulatedWorker> workers = new ArrayList<>(simulation.getWorkers());
-    Collections.shuffle(workers, random);
-    for (SimulatedWorker worker : workers.subList(0, slowMachineCount)) {
-      switch (slowness) {
-        case NONE -> {}
-        case CPU -> worker.setCpuPercent(20);
-        case TRANSFERS -> worker.setTransferPercent(10);
-      }
+  private void addMachine(MachineId id) {
+    var machine = new NightlyMachine(id, new SplittableRandom(events.drawLong()));
+    machines.add(machine);
+    for (int index = 0; index < NightlyMachine.CORE_COUNT; index++) {
+      var workerId = new WorkerId(id.value() + "-" + index);
+      var worker = new NightlyWorker(this, machine, workerId);
+      workers.put(workerId, worker);
+      machine.workers.add(worker);
+      events.schedule(Duration.ofMillis(events.drawInt(0, 1000)), worker::start);
     }
-    WorkflowPlan plan =
-        WorkflowPlanner.planWorkflow(
-            WorkflowPlan.newBuilder()
-                .addAllTasks(tasks.stream().map(TaskPlan.Builder::build).toList())
-                .build());
-    simulation.client.submitRun(
-        new Workload(
-            plan.getTasksList(),
-            Map.of(),
-            RunCreated.getDefaultInstance(),
-            attempt -> programs.get(attempt.getTask())));
+  }
+
+  /** Returns the succeeded run. */
+  RunView runBuild() {
+    injectFaults();
+    reportCpuShares();
+    events.schedule(
+        START_DELAY,
+        () ->
+            whenDone(
+                getService().submitRun(plan, RunCreated.getDefaultInstance()), this::refreshView));
+    while (view == null || !RunStates.isFinished(view.header())) {
+      Property.PROGRESS.check(
+          events.getNanoTime() < TIMEOUT.toNanos(), this::describeUnfinishedBuild);
+      events.runNextEvent();
+    }
     Property.PROGRESS.check(
-        simulation.runUntil(() -> findFinishedRun().isPresent(), TIMEOUT),
-        () -> "the build has not succeeded");
-    return measureRun(findFinishedRun().orElseThrow());
+        view.header().getState() == RunHeader.State.SUCCEEDED, () -> "the build has failed");
+    return view;
   }
 
-  private Optional<RunSnapshot> findFinishedRun() {
-    return simulation.state.getRunIds().stream()
-        .map(simulation.state::getRun)
-        .filter(run -> run.getHeader().getState() == RunHeader.State.SUCCEEDED)
-        .findFirst();
+  private String describeUnfinishedBuild() {
+    return IntStream.range(0, tasks.size())
+        .filter(task -> getView().tasks().get(task).getPhase() != TaskState.Phase.SUCCEEDED)
+        .limit(10)
+        .mapToObj(task -> tasks.get(task).getId() + ": " + getView().tasks().get(task))
+        .collect(
+            Collectors.joining("", "seed " + events.getSeed() + " has unfinished tasks:\n", ""));
   }
 
-  private static Outcome measureRun(RunSnapshot run) {
-    Map<String, Long> endsMs = new HashMap<>();
-    int extraAttemptCount = 0;
-    for (TaskState task : run.getTasksList()) {
-      AttemptState attempt = task.getCurrent();
-      endsMs.merge(attempt.getWorker().getWorker(), attempt.getEndedAtRunningTimeMs(), Math::max);
-      extraAttemptCount += Math.max(attempt.getNumber(), task.getLastDuplicateNumber()) - 1;
-    }
-    List<Long> sortedMs = endsMs.values().stream().sorted().toList();
-    long percentile90Ms = sortedMs.get(Math.ceilDiv(sortedMs.size() * 9, 10) - 1);
-    return new Outcome(
-        sortedMs.getLast() / 1000.0,
-        (sortedMs.getLast() - percentile90Ms) / 1000.0,
-        extraAttemptCount);
+  private void injectFaults() {
+    List<NightlyMachine> shuffled = new ArrayList<>(machines);
+    Collections.shuffle(shuffled, new SplittableRandom(events.drawLong()));
+    shuffled.stream()
+        .limit(Math.round(settings.slowPercent() * machines.size() / 100))
+        .forEach(machine -> machine.setSlowdownFactor(SLOWDOWN_FACTOR));
+    shuffled.reversed().stream()
+        .limit(Math.round(settings.lostPercent() * machines.size() / 100))
+        .forEach(
+            machine ->
+                events.schedule(START_DELAY.plus(settings.lossTime()), () -> loseMachine(machine)));
   }
 
-  private void addTasks(int taskCount) {
-    int linkCount = taskCount / 20;
-    int testCount = 3 * linkCount;
-    int compileCount = taskCount - linkCount - testCount - 1;
-    int smallCount = taskCount * 17 / 30;
-    int collector = taskCount - 1;
-    for (int compile = 0; compile < compileCount; compile++) {
-      addTask(List.of(), compile >= smallCount);
+  private void loseMachine(NightlyMachine machine) {
+    if (settings.hasNotice()) {
+      machine.workers.forEach(NightlyWorker::terminate);
+    } else {
+      machine.isAlive = false;
     }
-    addTask(IntStream.range(0, smallCount).boxed().toList(), true);
-    for (int link = 1; link < linkCount; link++) {
-      addTask(
-          IntStream.iterate(
-                  smallCount + link - 1,
-                  compile -> compile < compileCount,
-                  compile -> compile + linkCount - 1)
-              .boxed()
-              .toList(),
-          true);
-    }
-    for (int test = 0; test < testCount; test++) {
-      addTask(List.of(compileCount + test % linkCount), true);
-      tasks.getLast().addReceivers(collector);
-      programs
-          .getLast()
-          .addAll(
-              0,
-              List.of(
-                  new Instruction.Call(new Request.Connect(false)),
-                  new Instruction.Send(collector, 1, 0)));
-    }
-    tasks.add(Workload.createTask(collector).setCommand("collect"));
-    programs.add(
-        List.of(new Instruction.Call(new Request.Connect(false)), new Instruction.Drain(16)));
   }
 
-  private void addTask(List<Integer> dependencies, boolean hasLargeOutput) {
-    long cpuMs = (long) Math.min(MEDIAN_CPU_MS * Math.exp(random.nextGaussian()), MAX_CPU_MS);
-    long sizeBytes =
-        hasLargeOutput
-            ? (long)
-                (MEDIAN_LARGE_OUTPUT_BYTES
-                    * Math.min(Math.exp(random.nextGaussian()), MAX_SIZE_FACTOR))
-            : SMALL_OUTPUT_BYTES;
-    long inputBytes =
-        dependencies.stream()
-            .mapToLong(task -> simulation.outputBytes.getOrDefault(task, 0L))
-            .sum();
-    long transferMs = (inputBytes + sizeBytes) / SimulatedWorker.TRANSFER_BYTES_PER_MS;
-    simulation.outputBytes.put(tasks.size(), sizeBytes);
-    // As in the benchmark, an estimate is off by about 20%.
-    long estimatedMs =
-        1 + (long) ((double) (cpuMs + transferMs) * Math.exp(0.2 * random.nextGaussian()));
-    tasks.add(
-        Workload.createTask(tasks.size())
-            .setCommand("build")
-            .addAllDependencies(dependencies)
-            .setEstimatedDurationMs(estimatedMs));
-    programs.add(new ArrayList<>(List.of(new Instruction.Compute(Duration.ofMillis(cpuMs)))));
+  private void reportCpuShares() {
+    machines.stream().filter(machine -> machine.isAlive).forEach(NightlyMachine::reportCpuShare);
+    events.schedule(Duration.ofSeconds(1), this::reportCpuShares);
+  }
+
+  private void refreshView(String run) {
+    whenDone(
+        getService().getRun(run),
+        latest -> {
+          view = latest;
+          latest.graph().getHighFanInTasks().forEach(task -> planWorker(task, _ -> {}));
+          events.schedule(VIEW_INTERVAL, () -> refreshView(run));
+        });
+  }
+
+  private CoordinatorService getService() {
+    return leader.coordinator.getService();
+  }
+
+  /** Runs {@code action} as an event, so that no future swallows an exception. */
+  private <T> void whenDone(CompletableFuture<T> future, Consumer<T> action) {
+    var _ = future.whenComplete((_, _) -> leader.execute(() -> action.accept(future.join())));
+  }
+
+  /** Returns the time since the run's creation. */
+  double getSeconds() {
+    return (double) (events.getNanoTime() - START_DELAY.toNanos()) / 1e9;
+  }
+
+  NightlyWorker getWorker(WorkerId id) {
+    return requireNonNull(workers.get(id));
+  }
+
+  GeneratedTask getTask(int task) {
+    return tasks.get(task);
+  }
+
+  private RunView getView() {
+    return requireNonNull(view);
+  }
+
+  double getCommandWeight(AttemptId attempt) {
+    if (!plan.getTasks(attempt.getTask()).getCritical()) {
+      return NightlyHardware.IDLE_WEIGHT;
+    }
+    return settings.mayLowerNice()
+        ? NightlyHardware.CRITICAL_WEIGHT
+        : NightlyHardware.NORMAL_WEIGHT;
+  }
+
+  boolean isHot(int producer) {
+    return getView().graph().getDependentCount(producer) >= MIN_HOT_DEPENDENT_COUNT;
+  }
+
+  boolean haveSendersSucceeded(int receiver) {
+    return Arrays.stream(getView().graph().getSenders(receiver))
+        .allMatch(sender -> getView().tasks().get(sender).getPhase() == TaskState.Phase.SUCCEEDED);
+  }
+
+  /** Finds the planned worker of the task that joins the output of {@code producer} with others. */
+  void locateConsumer(int producer, Consumer<Optional<NightlyWorker>> onLocated) {
+    OutputConsumers.findJoiningTask(getView().graph(), producer)
+        .ifPresentOrElse(
+            consumer -> planWorker(consumer, onLocated), () -> onLocated.accept(Optional.empty()));
+  }
+
+  private void planWorker(int task, Consumer<Optional<NightlyWorker>> onPlanned) {
+    whenDone(
+        getService().planWorker(getView().header().getId(), task),
+        planned -> onPlanned.accept(planned.map(address -> getWorker(WorkerId.of(address)))));
+  }
+
+  /** Concurrent fetches of one output are merged. */
+  void fetchOutput(int producer, NightlyMachine target, Runnable onFetched) {
+    if (target.storedOutputs.get(producer)) {
+      onFetched.run();
+      return;
+    }
+    List<Runnable> waiters = target.downloads.computeIfAbsent(producer, _ -> new ArrayList<>());
+    waiters.add(onFetched);
+    if (waiters.size() == 1) {
+      startDownload(producer, target);
+    }
+  }
+
+  /** Earlier consumers forward the output while they receive it. */
+  private void startDownload(int producer, NightlyMachine target) {
+    List<NightlyMachine> sources =
+        machines.stream()
+            .filter(machine -> machine.isAlive && !machine.equals(target))
+            .filter(
+                machine ->
+                    machine.storedOutputs.get(producer) || machine.downloads.containsKey(producer))
+            .sorted(Comparator.comparingInt(machine -> machine.outboundCount))
+            .limit(2)
+            .toList();
+    Runnable retry = () -> startDownload(producer, target);
+    if (machines.stream()
+        .noneMatch(machine -> machine.isAlive && machine.storedOutputs.get(producer))) {
+      events.schedule(VIEW_INTERVAL, retry);
+      return;
+    }
+    // The next step counts the streams again, and until then other targets must see this one.
+    sources.forEach(source -> source.outboundCount++);
+    hardware.startTransfer(
+        sources,
+        target,
+        NightlyAttempt.getSizeBytes(tasks.get(producer)),
+        isComplete -> {
+          if (isComplete) {
+            target.storedOutputs.set(producer);
+            requireNonNull(target.downloads.remove(producer)).forEach(Runnable::run);
+          } else if (target.isAlive) {
+            retry.run();
+          }
+        });
   }
 }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
     name = "simulate",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    subcommands = {FleetMain.class, TailMain.class})
+    subcommands = {FleetMain.class, NightlyMain.class})
 public final class SimulatorMain implements Callable<Integer> {
   private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
   private final AtomicLong passedCount = new AtomicLong();

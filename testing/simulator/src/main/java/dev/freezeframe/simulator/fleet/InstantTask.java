@@ -1,22 +1,16 @@
 package dev.freezeframe.simulator.fleet;
 
-import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptSpecification;
-import dev.freezeframe.protocol.ChannelSource;
-import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Termination;
-import dev.freezeframe.worker.attempt.CopyBudget;
-import dev.freezeframe.worker.attempt.TaskEndpoint;
 import dev.freezeframe.worker.attempt.TaskExecution;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** A task without processes, files or channels. It only fetches its specification. */
-final class InstantTask implements TaskExecution, TaskEndpoint {
+final class InstantTask extends ChannelFreeEndpoint implements TaskExecution {
   private final AttemptId attempt;
   private final TaskExecution.Listener listener;
   private final FleetStorage storage;
@@ -92,40 +86,5 @@ final class InstantTask implements TaskExecution, TaskEndpoint {
   public void destroySandbox(Runnable onReaped) {
     preparation.ifPresent(Thread::interrupt);
     onReaped.run();
-  }
-
-  @Override
-  public void updateSource(ChannelSource source) {}
-
-  @Override
-  public void openGate(Gate gate) {}
-
-  @Override
-  public void closeGate() {}
-
-  @Override
-  public void awaitSafepoint(Runnable onSafepoint) {
-    onSafepoint.run();
-  }
-
-  @Override
-  public void recordCut(Epoch epoch) {}
-
-  @Override
-  public void describeCut(Acknowledgement.Builder acknowledgement, CopyBudget budget) {}
-
-  @Override
-  public Map<String, String> getVariables() {
-    return Map.of();
-  }
-
-  @Override
-  public boolean isPolling() {
-    return false;
-  }
-
-  @Override
-  public long getReceiveWaitNanos() {
-    return 0;
   }
 }
