@@ -18,7 +18,7 @@ start after the machine is known to be slow, and a slow save shows that only whe
 
 ## Figures
 
-**All are simulated**, by `testing/simulator/simulate tail`: the production scheduler on one-slot machines with 15 tasks each, one of them slow from the start. Transfers have a fixed rate and do not compete, so healthy machines vary far less than real ones.
+**All are simulated**, by a model that [a larger one](nightly-tail.md) has replaced: the production scheduler on one-slot machines with 15 tasks each, one of them slow from the start. Transfers have a fixed rate and do not compete, so healthy machines vary far less than real ones.
 Seconds, as mean / maximum. The tail lasts from when 90% of the machines have finished to the last one.
 
 40 machines, 12 seeds, with estimates:
@@ -70,7 +70,8 @@ Two nightlies of 960 tasks, one run each, the second with two disks limited to 8
 | The second run had 29 proposals. Only two machines may be avoided, and more were slow, so a task was moved onto a throttled disk and moved again. | No machine with a finding is a target. |
 | Most of those moves came while every core was busy and about a minute of work was waiting. | A move takes a ready task's slot only if its path would outlast the pending work per slot. |
 
-The machines that saved to the throttled ones were probably named as slow too. A save's time is still charged to its producer alone.
+The machines that saved to the throttled ones were probably named as slow too. A save no longer counts for its producer if the peer lacks CPU time or has been slow for two producers. Charging both ends was rejected,
+because one slow producer would name each of its peers. A save that is overdue, and has no peer yet, still counts for its producer.
 
 ## What failed
 

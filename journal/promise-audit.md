@@ -73,3 +73,5 @@ A model reviewer that had not written them read the changes since d67c78b5, and 
 | `ActionCacheIT`, `RootObservationTest`, `UnreachableSenderTest`, `UpstreamRerunTest`, the other edits of `NinjaNestedBuildsIT` and `AttachedDebuggerIT` | More cases or assertions, or extracted methods |
 | `ImportRulesTest` | Looser by one package, on purpose: the worker parses dyndep files with `ninja.manifest`, as the coordinator does. The old rule would need a second parser. |
 | `InterruptedCallTest#completionBesideAPossibleTracerDisturbs` | Looser. `make -v` and `perl -e 1` start no tracer, and required a rule that [was undone](bugs/short-pause-reruns-make-with-blocked-writer.md). What it covered has tests in `CompletedCallIT`, one of them the known issue `resumed-writer-stays-traced`. |
+
+The fault tests of CI pass `--shared-host`, so they accept a move or a duplicate without an injected cause, and only count it. [The reason](late-attempts.md#the-fault-checker) is that load can make a worker slow.

@@ -1,0 +1,75 @@
+# The nightly's tail
+
+## Problem
+
+[At full size](full-size.md) the tail was 33 s, where 12 are required. One more run was affordable, so policies had to be compared in a model. The [earlier one](late-attempts.md) had one-slot machines whose transfers did not compete.
+
+## The model
+
+`testing/simulator/simulate nightly` runs the benchmark's own workflow and estimates through the production coordinator, maintenance and worker controllers, on 496 machines with four one-slot workers. A build takes about 15 CPU s.
+**All figures below are simulated**, except where stated.
+
+| Part | Assumption |
+| --- | --- |
+| CPU | Four cores, of which 0.3 are background. Transfers and critical tasks share them by the kernel's weights, and the other tasks get the rest. |
+| Stolen time | Lognormal with a median of 9% and at most 55%. A machine draws a new value every two minutes on average, which is a guess. |
+| CPU s per GB | 4.6 to send, 7 to receive, 3 to store an output, 2.5 to copy an input |
+| Network | 190 MB/s each way less the stolen share, divided equally among a machine's streams |
+| Left out | The submission, the debug cycle, messages, disks, further routes of a slow download, and the 5 s between the last attempt and the run's success |
+
+| Seed 1, before the changes | Half done | 90% | Last | Compile: command | Link: fetch | Link: save | Test: save |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Measured | 98 | 108 | 140 | 2.5 / 34.4 | 3.8 / 17.2 | 2.6 / 25.6 | 2.6 / 24.1 |
+| Model | 95 | 102 | 127 | 2.6 / 30.9 | 4.2 / 19.2 | 2.8 / 24.1 | 2.5 / 21.0 |
+
+Durations are p50 / p99. The constants were taken from the measured table, and the background was raised once to fit it, so this is no independent test. Small changes move one seed's end by 10 s,
+which leaves a mean of 8 seeds uncertain by about 3 s, and one of 16 by about 2 s.
+
+## Why the last ones are last
+
+**The compile that waited 84 s was in the right order.** Estimates include transfers, priorities include everything downstream, and locality played no part. The 17,000 producers of the wide link all have priorities just above 21 s,
+so every chain with a lower one starts behind them: in the model's seed 1 at 82 to 84 s. Such a chain needs about 20 s by its estimates. There are hundreds, and the end is set by the unluckiest, which took 56 s in the measured run.
+Lowering the wide link's priority only makes it last instead.
+
+**Most modelled builds end with another chain**, which has the top priority from the start: a compile of 1 GB whose save takes 20 to 30 s, because the first 2,000 tasks all save at once; its link; and a test of 60 CPU s that takes 70 to 75.
+Several kinds of chain end within 10 s of each other, so removing one delay gains little until the others are removed too.
+
+## Changes
+
+Seconds, as mean / maximum of 16 seeds, without faults.
+
+| Change, each alone | 90% | Last | Tail |
+| --- | --- | --- | --- |
+| None | 103.5 | 126.4 / 150.7 | 22.9 / 47.9 |
+| Critical tasks run at nice -5 | 103.3 | 126.4 / 144.6 | 23.1 / 38.4 |
+| An early consumer overtakes ready tasks with shorter paths | 103.6 | 126.5 / 145.4 | 22.9 / 35.1 |
+| Those two | 103.3 | 123.4 / 137.9 | 20.1 / 36.5 |
+| Stolen time is remembered for 300 s instead of 30 | 104.4 | 127.8 / 150.9 | 23.4 / 47.5 |
+| Replicas prefer peers that have their CPU time | 103.7 | 127.5 / 144.0 | 23.8 / 40.3 |
+| A slow save can be the peer's | 103.5 | 126.4 / 150.7 | 22.9 / 47.9 |
+| **All five** | 104.0 | **120.4** / 141.8 | **16.5** / 29.7 |
+
+**The required 12 s are missed, and no change shows a gain by itself.** The last three are for slow machines. With 1% of them, one that had been idle for 30 s got a test, and ran it for 115 s without being busy enough to be measured.
+
+The nice value is the kernel's weight of 3. The JVM's and the freeze's threads are at -15, and so stay ahead. Its effect on the freeze was not measured.
+
+## What failed
+
+8 seeds each. The first three rows are against the code before, at 131 s. The others add to a weight of 4 and the early consumers, at 122 s. That version of the model abandoned no slow upload.
+
+| Option | Last, s | |
+| --- | --- | --- |
+| A machine that saves an urgent output takes no task | 141 | The idle slots delay everything by 9 s. |
+| Urgent uploads get four times the share of a link | 131 | The workers of a machine are separate processes, so this could hardly be built. |
+| Urgent long tasks go to the fastest machines, and are moved there for a gain of 4 s | 137 | Idle machines report no stolen time, and passed for the fastest. |
+| Locality overtakes only within 15% of the top priority, instead of 50% | 126 | 0.2 TB more traffic |
+| The wide link's path counts 30% less | 131 | |
+| A machine with three large tasks prefers the wide link's small producers | 122 | The first saves end 10 s sooner, and the last chains start later. |
+| That, with moves of urgent tasks for a gain of 8 s, unknown speeds counting as median | 122 | Twice the reruns |
+| That, with fast machines for planned workers and tasks over 40 s; 16 seeds | 121.5 against 121.2 | |
+
+Earlier moves do not pay, because a link or a test that is moved fetches its inputs again, which takes 10 to 40 s in the busy phase.
+
+## What stands in the way
+
+The machines are busy for about 100 s, and the longest chains need longer than that for as long as a GB takes 20 s to save. Both follow from the CPU time per byte, and no order of tasks changed them.
