@@ -35,3 +35,33 @@ Smaller changes, which were not timed separately: the state is parsed and serial
 paths; the summary's unchanged parts are copied; a listing inlines at most 256 KiB of subdirectories, where an edit had uploaded two listings of 3 MB; the upload overlaps the selection of the edges.
 
 **The guess that the run's time came from its 30,000 tasks was wrong.** With three tasks, each waited 500 ms for its worker to read the kept layer again (`LayerFingerprint`).
+
+## A second profile
+
+The machine had a load of 55 to 150, and another workload shared the eight cores, so differences below 0.2 s are noise. Each column is one run.
+
+| Stage, ms | Before | After |
+| --- | --- | --- |
+| JVM | 244 | 224 |
+| Summary | 263 | 293 |
+| State, manifest and scan | 732 | 659 |
+| Outdated edges | 410 | 396 |
+| Plan, state and submission | 105 | 176 |
+| The run | 813 | 265 |
+| Download, publication and state | 281 | 244 |
+| New summary | 154 | 175 |
+| Total | 3,003 | 2,434 |
+
+Fourteen edits then took 1.6 to 2.9 s, with a median of 2.3 s. **The required 1.3 s is missed**, and no idle machine has been measured.
+
+| Change | Gain |
+| --- | --- |
+| A worker reads a kept layer again only after a change | The three tasks wait 135 instead of 727 ms for their inputs. |
+| The search for an edit during the run covers only the files that its tasks have read | Writing takes 56 instead of 140 ms. |
+| The omitted edges' observations are collected once | 46 ms less after the run, and as much more before it. |
+| The summary starts with the most recently edited sources | None for a random file, which is all that was timed. |
+| The history is serialized during the selection of the edges, and subsets are collected in parallel | None in 14 alternating pairs. Reverted. |
+| An initial heap of 6 GB; a young generation of 256 MB; eight collector threads | The first is 0.3 s slower, and the others change nothing. |
+
+The client spends 5.3 to 7.5 s of CPU time, and the profile is flat: 18% compiling, 11% in `lstat`, 6% collecting, and no other method above 2%. On eight cores that alone is 0.7 to 0.9 s.
+What stands in the way is that each command parses and compares 60,000 entries in code that has just been compiled. Only a resident client would remove that.

@@ -89,3 +89,19 @@ The edit costs about 0.1 s more. It reads the log three times and rewrites it tw
 `restart-source-persists-in-external-project` expects the undeclared output of an overridden nested build in the build directory, where it is now withheld.
 A copy of the case that looks for it under `withheld/` passes. `NinjaNestedBuildsIT#localBuildUndoesAReplacedSource` and `#nextBuildUndoesAReplacedSourceWhoseModeHasChanged`
 require what the case did: the next build has the original source's result.
+
+## A project of 3,050 edges
+
+HDF5 1.14.6 with its tests, tools and C++ library, unoptimized, was built by both tools at one path. After each step all 8,188 files and links were identical. The cluster had two workers with four slots each,
+on eight shared cores of a machine with a load of 130 to 300, so the times are only indications.
+
+| Step | Tasks | Edges of `ninja` | Freezeframe, s | `ninja -j 8`, s |
+| --- | --- | --- | --- | --- |
+| Clean | 3,050 | 3,050 | 169 | 116 |
+| An edited source | 37 | 37 | 6.6 | 1.0 |
+| An edited header | 316 | 311 | 19.7 | 8.6 |
+| An edited `CMakeLists.txt` | 307 | 303 | 26.7 | 15.5 |
+| 461 of its 2,456 tests, which pass with both | 452 | | 247 | 3.5 with `ctest` |
+
+The tests are right but far too slow, for two reasons. Each task starts `ctest`, which makes 8,500 `stat` calls and 876 `getdents` calls in this project, all of them observed. And the tests
+list a directory to which earlier ones add files, so 214 ran again, mostly one after another.

@@ -48,8 +48,8 @@ Compiles that a second checkout takes from the cache, one run each, on eight sha
 
 | Project | Hits | ccache 4.7.5 |
 | --- | --- | --- |
-| zstd, Meson | 46 of 46 | Not measured |
-| zstd, CMake | 70 of 78 | Not measured |
+| zstd, Meson | 46 of 46 | 46 of 46 |
+| zstd, CMake | 70 of 78 | 31 of its 76 calls, and all with `base_dir` |
 | libgit2, CMake | 34 of 245, since its allocator passes `__FILE__` | 0 |
 | libgit2 with `-g` and `--fixed-path` | 245 of 245, in 2.9 s against 10.2 s for the first | 245 in 0.4 s, with `base_dir` and without `-g` |
 
