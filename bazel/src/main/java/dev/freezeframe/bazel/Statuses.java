@@ -9,6 +9,7 @@ import dev.freezeframe.bazel.wire.Rpc;
 import dev.freezeframe.client.ClientException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -35,12 +36,21 @@ final class Statuses {
           case UncheckedIOException e -> translateFailure(requireNonNull(e.getCause()));
           case MissingBlobsException e -> Status.NOT_FOUND.withDescription(e.getMessage());
           case ClientException e -> translateRefusal(e).withDescription(e.getMessage());
+          case IOException e when isDiskFull(e) ->
+              Status.RESOURCE_EXHAUSTED.withDescription(
+                  "the gateway's spool is full: " + e.getMessage());
           default -> Status.INTERNAL.withDescription("the gateway failed: " + failure);
         };
     String description = status.getDescription();
     return description == null || description.length() <= MAX_DESCRIPTION_LENGTH
         ? status
         : status.withDescription(description.substring(0, MAX_DESCRIPTION_LENGTH) + "...");
+  }
+
+  /** The JDK reports ENOSPC and EDQUOT only as text, and the launcher fixes the locale. */
+  private static boolean isDiskFull(IOException failure) {
+    return Stream.of("No space left on device", "Disk quota exceeded")
+        .anyMatch(String.valueOf(failure.getMessage())::contains);
   }
 
   private static Status translateRefusal(ClientException refusal) {
