@@ -61,6 +61,48 @@ A model tester compared about 30 unusual actions with Bazel's local sandbox, and
 | The shell reset an action's `IFS`. | Such variables are set by `env`. |
 | Bazel 7.7.1 wrote a non-ASCII name in an output directory as Latin-1, and then missed the file. | None: the protocol's names are UTF-8, and declared outputs with such names work. |
 
+## Abseil
+
+`bazel test -c dbg -k //absl/...` without benchmarks, on Debian's Abseil 20220623.1 with Bazel 7.7.1: 1,001 commands and 182 tests. Each build had a new checkout,
+output base and default local cluster. The machine had 32 AMD EPYC vCPUs, and ran nothing but four such builds on separate sets of eight, or one on all 32.
+
+| Build | Cores | Wall time, s | CPU time, s |
+| --- | --- | --- | --- |
+| Local Bazel, with its sandbox | 8 | 280, 277, 298 | 1,756, 1,768, 1,790 |
+| A running local cluster | 8 | 300, 310 | 2,008, 2,115 |
+| A second checkout on that cluster: 1,001 hits | 8 | 14.6, 13.3 | 80, 74 |
+| The temporary cluster | 8 | **Not ended after 800, three times** | About 2,900 |
+| Local Bazel | 32 | 127 | 1,828 |
+| A running local cluster | 32 | **Not ended after 800** | About 3,300 |
+
+The builds that ended passed all tests, in 1.07 times the mean of the local ones; 1.15 is required. The limit, local Bazel's CPU time over eight cores, is 221 s. Of the additional 290 s of CPU time,
+the leader took 75 to 82, the followers 55 to 58, the workers 129 to 150 and Bazel itself 30. An action spent 70 ms on its inputs and 30 ms on its save.
+
+**The cause of the four stalls is unknown**, and their logs were not kept. Each used 800 to 1,200 s more CPU time than a whole build, which suggests that about one core was spinning.
+Three synchronization tests, among them `mutex_test` with its timeout of 900 s, passed on a temporary cluster. The next step is a whole build on one, with `tasks` and thread dumps at the stall.
+
+## Other checks with Bazel 7.7.1
+
+| Check | Result |
+| --- | --- |
+| A pause of 30.5 minutes with a genrule and a test of 60 s timeout in flight, `--remote_retries=0`, through a private and a shared gateway | Both builds passed, and each action started once. The test's own clock showed 2 and 5 s. |
+| A worker killed among 8 frozen compiles; two failed links; the leader killed during `restart --env` | The build passed. The next one failed at the same links. |
+| `restart --source` of a compile and `--command` of a test, with a disk cache | The tests failed again in the next remote build, and in a local one after `shutdown`. |
+| Plain `bazel --disk_cache` after any remote build | It can fail once, on an output that Bazel has not downloaded. |
+
+These are from eight cores of a machine with a load average of 80 to 250, so only the CPU times are reliable.
+
+| Build | Wall time, s; local Bazel's | Gateway's CPU time, s | The same with the JIT options of `ninja` |
+| --- | --- | --- | --- |
+| 2,000 trivial actions | 14.8; 5.4 | 25.1, 25.5, 26.2 | 16.2, 17.4, 16.6 |
+| Their cache hits | 5.8 | 14.6, 13.0, 13.5 | 8.9, 9.6, 9.7 |
+| 60 actions that share 10,000 inputs | 14.7; 1.5 | 12.1, 10.9, 11.6 | 10.3, 9.2, 9.4 |
+
+Those options were not adopted: they save under 1% of Abseil's CPU time, and their cost in a long build is unmeasured. Wide trees are the worst gap.
+
+Two statuses differ from the specification. `QueryWriteStatus` of an unknown upload reports 0 bytes instead of `NOT_FOUND`, so that the client starts again.
+A directory at a path in the deprecated `output_files`, or the reverse, is returned as what it is instead of `FAILED_PRECONDITION`.
+
 ## Wrong guesses
 
 - A hit without the original's duration left one action of a second checkout uncached: Bazel passes a test's duration to the action that writes its report.
