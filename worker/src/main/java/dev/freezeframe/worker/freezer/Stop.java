@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One stop of a task, from its request until the thaw. Runs on the tracer thread.
@@ -31,6 +32,9 @@ final class Stop {
 
   /** A thread that has not trapped by then is judged after the thaw, before it executes. */
   private static final Duration THAW_TRAP_TIMEOUT = Duration.ofMillis(100);
+
+  private static final Duration THAW_TRANSLATION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TRANSLATION_POLL_INTERVAL = Duration.ofMillis(1);
 
   /** A filter on the worker's own system calls can refuse ptrace for good. */
   private static final int MAX_REFUSAL_COUNT = 15;
@@ -417,6 +421,7 @@ final class Stop {
       // This finds the children that have inherited one.
       tree.scanTree();
     }
+    waitForTranslatedCalls();
     List<Tracee> seized = new ArrayList<>();
     for (TrackedProcess process : tree.getProcesses()) {
       for (TrackedThread thread : process.getThreads()) {
@@ -427,6 +432,32 @@ final class Stop {
     }
     handover.forgetHandovers();
     tracees.waitForTraps(seized, THAW_TRAP_TIMEOUT);
+  }
+
+  /** A thread that the fallback has affected has to be seized, which its listener prevents. */
+  private void waitForTranslatedCalls() throws IOException {
+    long deadlineNanos = System.nanoTime() + THAW_TRANSLATION_TIMEOUT.toNanos();
+    for (TrackedProcess process : tree.getProcesses()) {
+      for (TrackedThread thread : process.getThreads()) {
+        while (fallback.hasAffected(process)
+            && !thread.waitingInKernel
+            && isInTranslatedCall(thread)
+            && System.nanoTime() - deadlineNanos < 0) {
+          fallback.abandonCgroup();
+          LockSupport.parkNanos(TRANSLATION_POLL_INTERVAL.toNanos());
+          thread.tracerId = thread.id.readStatus(table).getNumber("TracerPid");
+        }
+      }
+    }
+  }
+
+  /** Returns whether the threads that do not count as stopped only lack a CPU. */
+  private boolean isStarved() {
+    return tree.getProcesses().stream()
+        .flatMap(process -> process.getThreads().stream())
+        .filter(thread -> thread.isTraced() && !thread.isHeld() && !thread.waitingInKernel)
+        .map(thread -> thread.id.readStatus(table))
+        .allMatch(status -> status.hasExited() || status.hasState('R') || status.hasState('t'));
   }
 
   StoppedTask describeTask(boolean confirmed) throws IOException {
@@ -452,7 +483,13 @@ final class Stop {
       fallback.thawCgroup();
     }
     return new StoppedTask(
-        tracees, pids, confirmed, untracedThreads, steppedPids, fallback.hasSignaled());
+        tracees,
+        pids,
+        confirmed,
+        /* starved= */ !confirmed && untracedThreads.isEmpty() && isStarved(),
+        untracedThreads,
+        steppedPids,
+        fallback.hasSignaled());
   }
 
   /** Returns the processes that the thaw continues with SIGCONT, parents first. */

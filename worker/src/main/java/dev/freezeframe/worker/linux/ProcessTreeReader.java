@@ -50,7 +50,7 @@ public final class ProcessTreeReader {
               "/proc/" + pid + "/syscall",
               file -> buffer.readText(file, 0).startsWith(EXEC_PREFIX),
               false)
-          // A call that waits for a seccomp listener, or for the end of a stop, has not begun.
+          // In a seccomp wait, a stop or a frozen cgroup, the call has ended or not begun.
           && readFile(
               "/proc/" + pid + "/wchan", file -> isInsideCall(buffer.readText(file, 0)), false);
     } catch (ErrnoException _) {
@@ -60,7 +60,10 @@ public final class ProcessTreeReader {
   }
 
   private static boolean isInsideCall(String kernelFunction) {
-    return !kernelFunction.contains("seccomp") && !kernelFunction.endsWith("_stop");
+    return !kernelFunction.contains("seccomp")
+        && !kernelFunction.endsWith("_stop")
+        && !kernelFunction.startsWith("do_freezer_trap")
+        && !kernelFunction.startsWith("get_signal");
   }
 
   private <T> T readFile(String fileName, FileParser<T> parser, T goneResult)

@@ -4,7 +4,6 @@ import dev.freezeframe.worker.disturbance.Disturbance;
 import dev.freezeframe.worker.freezer.BlockedCall;
 import dev.freezeframe.worker.freezer.TaskFreezer;
 import dev.freezeframe.worker.linux.EventLoop;
-import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.Ptrace;
 import dev.freezeframe.worker.time.StoppedProcess;
 import dev.freezeframe.worker.time.VirtualTime;
@@ -222,7 +221,7 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
         || task.tracees().listTracees().stream().anyMatch(Tracee::hasShortenedCall)) {
       suspendTimers(task);
     }
-    time.setStarved(!task.confirmed() && isStarved(task));
+    time.setStarved(task.starved());
     time.reportExposure(listProcesses(task));
     if (task.signaled()) {
       time.checkSignaledThreads(listUntracedThreadIds(task), task.pids());
@@ -259,15 +258,6 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
 
   private void suspendTimers(StoppedTask task) {
     time.suspendTimers(listProcesses(task), listUntracedThreadIds(task));
-  }
-
-  /** Returns whether no thread sleeps in the kernel with its stop pending, or is untraced. */
-  private static boolean isStarved(StoppedTask task) {
-    var table = new ProcessTable();
-    return task.untracedThreads().isEmpty()
-        && task.tracees().listTracees().stream()
-            .map(tracee -> tracee.getThread().readStatus(table))
-            .allMatch(status -> status.hasExited() || status.hasState('R') || status.hasState('t'));
   }
 
   private static List<Integer> listUntracedThreadIds(StoppedTask task) {

@@ -232,6 +232,37 @@ class SlowStopTest {
   }
 
   @Test
+  @EnabledOnOs(architectures = "amd64")
+  void execThatTheFallbackHasStoppedDisturbsNothing(@TempDir Path directory) throws Exception {
+    // The exec waits for a lease on the program, whose holder exits during the stop.
+    Path program = Files.copy(Path.of("/bin/true"), directory.resolve("program"));
+    String script =
+        """
+        import fcntl, signal, sys
+        signal.signal(signal.SIGIO, signal.SIG_IGN)
+        program = open(sys.argv[1])
+        fcntl.fcntl(program, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        print(flush=True); sys.stdin.read()
+        """;
+    Process holder = new ProcessBuilder("python3", "-c", script, program.toString()).start();
+    assertThat(holder.inputReader().readLine()).isEmpty();
+    TestTask task = fixture.launchTask(program + "; true");
+    waitUntil(
+        () ->
+            task.listPids().stream()
+                .anyMatch(pid -> new ProcessTable().readText(pid, "wchan").contains("lease")));
+
+    task.stopSandbox();
+    holder.getOutputStream().close();
+    holder.waitFor();
+    Thread.sleep(VirtualTime.ACTIVATION_THRESHOLD.multipliedBy(2));
+    task.thawSandbox();
+
+    assertThat(task.waitForOutput()).isEmpty();
+    assertThat(task.sandbox().findDisturbance()).isEmpty();
+  }
+
+  @Test
   void sparesATaskWhoseTracerWaitsForAnExec() throws Exception {
     // The exec of the child's second thread waits for the parent's lease on the interpreter.
     TestTask task =
