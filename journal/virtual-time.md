@@ -59,6 +59,20 @@ Under a load of 300 the fault test still reran tasks, whose stop for a held call
 no longer counts. A stop of a blocked `execve` also hung now and then. The first guess was a race in its test. In fact the fallback's SIGSTOP woke the thread, which then looked
 as if it had left the call, and the seize blocked.
 
+### False reruns in the fault tests
+
+Four runs of the fault tests failed at loads of 150 to 230, where their workers may not raise priorities and tasks at idle priority starve.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| The watchdog killed two tasks that had just started | A thread that a listener traces for a translated call got no exemption, and no raised priority. A test reproduced the kill. | It gets a SIGSTOP, which takes effect at the detachment. A frozen cgroup would block the call, so the stop abandons it. |
+| "A timer expired", in a program without timers | By elimination, the single steps out of the vDSO. Each needs a CPU, and the clock function starts over after every timer tick. | Time in injected calls and steps reruns only a task that fails, unless the worker was stalled. |
+| "Has a tracer or permits none" | The cgroup had frozen a thread at the end of its `execve`. It still showed that call, and was never seized. A test reproduced it. | The wait channel of a frozen thread counts as outside the call. |
+| None yet; found by reading, and without a test | A thaw could not seize a signaled thread in a translated call. A `vfork` parent made a starved stop look like a stuck one. | The thaw waits up to 5 s for that call. Threads that count as stopped are ignored. |
+
+The steps stay visible to the task, since the function returns the time at which it ends. Correcting that result would need the function's arguments, which are gone. Running to a breakpoint
+would need its return address, and a wrong guess would let the task execute in a freeze. Leaving the vDSO before the confirmation would delay the first freeze.
+
 ## Tests that changed
 
 A task's own clock no longer shows a stop, so the kernel stamps the heartbeats of the fault tests and benchmarks (`WitnessClockTest`). The tests
