@@ -1,8 +1,11 @@
 package dev.freezeframe.worker.sandbox;
 
-import dev.freezeframe.worker.linux.ProcessTable;
+import dev.freezeframe.worker.linux.Descriptor;
+import dev.freezeframe.worker.linux.ReadBuffer;
 import dev.freezeframe.worker.linux.SeizedThread;
 import dev.freezeframe.worker.linux.ThreadStatus;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,20 +13,26 @@ import java.util.concurrent.CompletableFuture;
  * cgroup freezer wake every thread, including one that otherwise sleeps forever. Not thread-safe.
  */
 final class StopDetector implements AutoCloseable {
-  private static final int WORKER_PID = (int) ProcessHandle.current().pid();
-
-  private final ProcessTable table = new ProcessTable();
+  private final ReadBuffer buffer = new ReadBuffer();
   private final CompletableFuture<Integer> sleepingThreadId = new CompletableFuture<>();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+
+  /** Stays open, so that the exit of a task needs no free descriptor. */
+  private final Descriptor statusFile;
+
   private String lastSwitchCount = "";
 
-  StopDetector() {
+  StopDetector() throws IOException {
     Thread.ofPlatform().name("stop-detector").daemon().start(this::sleepUntilClosed);
+    statusFile =
+        Descriptor.openFile(
+            Path.of("/proc/self/task/" + sleepingThreadId.join() + "/status"),
+            Descriptor.Access.READ);
   }
 
   /** Returns whether the worker has been stopped since the last call. The first result is true. */
-  boolean wasStoppedSinceLastCall() {
-    ThreadStatus status = ThreadStatus.readStatus(table, WORKER_PID, sleepingThreadId.join());
+  boolean wasStoppedSinceLastCall() throws IOException {
+    var status = new ThreadStatus(buffer.readText(statusFile, 0));
     String previousCount = lastSwitchCount;
     lastSwitchCount = status.getField("voluntary_ctxt_switches");
     return !status.hasState('S') || !lastSwitchCount.equals(previousCount);
@@ -32,6 +41,7 @@ final class StopDetector implements AutoCloseable {
   @Override
   public void close() {
     closed.complete(true);
+    statusFile.close();
   }
 
   private void sleepUntilClosed() {

@@ -127,7 +127,7 @@ final class Supervisor implements AutoCloseable {
    * A task waits for a stopped worker in its log writes, its calls and its trapped system calls. A
    * worker that is only slow is part of a slow machine, which disturbs no task.
    */
-  void detectStall() {
+  void detectStall() throws IOException {
     long nowNanos = System.nanoTime();
     Duration gap = Duration.ofNanos(nowNanos - stallCheckNanos);
     // A freeze calls this for every task, which may not cost a procfs read each.
@@ -198,7 +198,7 @@ final class Supervisor implements AutoCloseable {
       LOGGER.warn("Task processes still exist {} s after SIGKILL", SHUTDOWN_TIMEOUT.toSeconds());
     }
     watchdog.close();
-    stopDetector.close();
     loop.close();
+    stopDetector.close();
   }
 }

@@ -42,12 +42,17 @@ class DescriptorExhaustionTest {
         List<ProcessHandle> initialChildren = ProcessHandle.current().children().toList();
         int setupFailureCount = 0;
         for (int index = 0; index < 30 || setupFailureCount == 0; index++) {
-          SandboxExit exit = runTask(fixture, index % 3);
+          SandboxExit exit = waitForExit(fixture.launchTask("true"), index % 3);
           if (exit instanceof SandboxExit.SetupFailed(String message)) {
             assertThat(message).contains("Too many open files");
             setupFailureCount++;
           }
         }
+
+        // This task spans a periodic check for stalls.
+        TestTask sleeper = fixture.launchTask(": >started; sleep 0.5");
+        sleeper.waitUntilFileExists("started");
+        assertThat(waitForExit(sleeper, 0)).isEqualTo(new SandboxExit.Exited(0));
 
         assertThat(fixture.launchTask("true").exit().get()).isEqualTo(new SandboxExit.Exited(0));
         assertThat(ProcessHandle.current().children()).isSubsetOf(initialChildren);
@@ -66,9 +71,8 @@ class DescriptorExhaustionTest {
       }
     }
 
-    private static SandboxExit runTask(LauncherFixture fixture, int freeDescriptorCount)
+    private static SandboxExit waitForExit(TestTask task, int freeDescriptorCount)
         throws Exception {
-      TestTask task = fixture.launchTask("true");
       List<Descriptor> descriptors = openAllDescriptors();
       try {
         descriptors.subList(0, freeDescriptorCount).forEach(Descriptor::close);
