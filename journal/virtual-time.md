@@ -61,14 +61,16 @@ as if it had left the call, and the seize blocked.
 
 ### False reruns in the fault tests
 
-Four runs of the fault tests failed at loads of 150 to 230, where their workers may not raise priorities and tasks at idle priority starve.
+Six runs of the fault tests failed at loads of 150 to 300, where their workers may not raise priorities and tasks at idle priority starve.
 
 | Symptom | Cause | Change |
 | --- | --- | --- |
 | The watchdog killed two tasks that had just started | A thread that a listener traces for a translated call got no exemption, and no raised priority. A test reproduced the kill. | It gets a SIGSTOP, which takes effect at the detachment. A frozen cgroup would block the call, so the stop abandons it. |
 | "A timer expired", in a program without timers | By elimination, the single steps out of the vDSO. Each needs a CPU, and the clock function starts over after every timer tick. | Time in injected calls and steps reruns only a task that fails, unless the worker was stalled. |
 | "Has a tracer or permits none" | The cgroup had frozen a thread at the end of its `execve`. It still showed that call, and was never seized. A test reproduced it. | The wait channel of a frozen thread counts as outside the call. |
-| None yet; found by reading, and without a test | A thaw could not seize a signaled thread in a translated call. A `vfork` parent made a starved stop look like a stuck one. | The thaw waits up to 5 s for that call. Threads that count as stopped are ignored. |
+| "A system call that the worker cannot examine" | By reading: the thaw tried once to seize a thread that the fallback had affected, which an exec or a translated call prevents. | It tries for up to 5 s, unless a file server may be involved. No test reproduces this. |
+| Four superseded attempts each wrote one heartbeat, 9 s after the watchdog's deadline | **Not proven.** All four were starved at their start. The watchdog read each process's `stat`, which waits for an exec, so one starved process can have delayed all later kills. | It reads `status`. No test reproduces this. |
+| None; found by reading | A `vfork` parent made a starved stop look like a stuck one. | Threads that count as stopped are ignored. |
 
 The steps stay visible to the task, since the function returns the time at which it ends. Correcting that result would need the function's arguments, which are gone. Running to a breakpoint
 would need its return address, and a wrong guess would let the task execute in a freeze. Leaving the vDSO before the confirmation would delay the first freeze.

@@ -33,8 +33,8 @@ final class Stop {
   /** A thread that has not trapped by then is judged after the thaw, before it executes. */
   private static final Duration THAW_TRAP_TIMEOUT = Duration.ofMillis(100);
 
-  private static final Duration THAW_TRANSLATION_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration TRANSLATION_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration THAW_SEIZE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SEIZE_POLL_INTERVAL = Duration.ofMillis(1);
 
   /** A filter on the worker's own system calls can refuse ptrace for good. */
   private static final int MAX_REFUSAL_COUNT = 15;
@@ -421,11 +421,13 @@ final class Stop {
       // This finds the children that have inherited one.
       tree.scanTree();
     }
-    waitForTranslatedCalls();
+    long deadlineNanos = System.nanoTime() + THAW_SEIZE_TIMEOUT.toNanos();
     List<Tracee> seized = new ArrayList<>();
     for (TrackedProcess process : tree.getProcesses()) {
       for (TrackedThread thread : process.getThreads()) {
-        if (thread.isUntraced() && fallback.hasAffected(process) && tree.trySeize(thread)) {
+        if (thread.isUntraced()
+            && fallback.hasAffected(process)
+            && trySeizeBefore(thread, deadlineNanos)) {
           seized.add(thread.tracee.orElseThrow());
         }
       }
@@ -434,21 +436,28 @@ final class Stop {
     tracees.waitForTraps(seized, THAW_TRAP_TIMEOUT);
   }
 
-  /** A thread that the fallback has affected has to be seized, which its listener prevents. */
-  private void waitForTranslatedCalls() throws IOException {
-    long deadlineNanos = System.nanoTime() + THAW_TRANSLATION_TIMEOUT.toNanos();
-    for (TrackedProcess process : tree.getProcesses()) {
-      for (TrackedThread thread : process.getThreads()) {
-        while (fallback.hasAffected(process)
-            && !thread.waitingInKernel
-            && isInTranslatedCall(thread)
-            && System.nanoTime() - deadlineNanos < 0) {
-          fallback.abandonCgroup();
-          LockSupport.parkNanos(TRANSLATION_POLL_INTERVAL.toNanos());
-          thread.tracerId = thread.id.readStatus(table).getNumber("TracerPid");
-        }
+  /**
+   * Waits for the end of an exec or a translated call, unless that may depend on a file server. An
+   * untraced thread would disturb the task.
+   */
+  private boolean trySeizeBefore(TrackedThread thread, long deadlineNanos) throws IOException {
+    while (!tree.trySeize(thread)) {
+      ThreadStatus status = thread.id.readStatus(table);
+      thread.tracerId = status.getNumber("TracerPid");
+      boolean isInCall = thread.inExec || isInTranslatedCall(thread);
+      boolean mayWaitForFileServer =
+          (thread.inExec || hooks.isRetained(thread.id)) && kernelWaits.seesFileServer(thread.id);
+      if (status.hasExited()
+          || System.nanoTime() - deadlineNanos >= 0
+          || (isInCall ? mayWaitForFileServer : !isRefusalTransient(thread))) {
+        return false;
       }
+      if (isInTranslatedCall(thread)) {
+        fallback.abandonCgroup();
+      }
+      LockSupport.parkNanos(SEIZE_POLL_INTERVAL.toNanos());
     }
+    return true;
   }
 
   /** Returns whether the threads that do not count as stopped only lack a CPU. */

@@ -8,10 +8,15 @@
 # descriptor 5  the log of killed tags
 # descriptor 6  a socket whose queue holds files that must stay open while a sandbox exists
 
-# Takes the state, parent and process group of a process. A group is killed atomically with respect
-# to fork, and never spans sandboxes.
-kill_group() {
-  [ "$3" -gt 1 ] && kill -KILL "-$3"
+# Kills the process groups of the processes whose limits files are in $1. A group is killed
+# atomically with respect to fork, and never spans sandboxes. Unlike the file stat, status does not
+# wait for a starved process to finish its exec, during which the other sandboxes would execute.
+kill_groups() {
+  for file in $1; do
+    echo "${file%limits}status"
+  done | xargs grep -h ^NSpgid: | while read -r _ group _; do
+    [ "$group" -gt 1 ] && kill -KILL "-$group"
+  done
 }
 
 # Kills the processes whose tag matches a line of $1. Zombies keep their tags, so this ends when a
@@ -22,10 +27,7 @@ kill_tagged() {
     files=$(echo [0-9]*/limits | xargs grep -l -e "$1")
     [ "$files" != "$previous" ]
   do
-    for file in $files; do
-      # shellcheck disable=SC2086 # Each field of the status becomes one argument.
-      read -r status <"${file%limits}stat" && kill_group ${status##*) }
-    done
+    kill_groups "$files"
     previous=$files
   done
 }
