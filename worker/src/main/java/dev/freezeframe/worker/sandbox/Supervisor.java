@@ -114,6 +114,10 @@ final class Supervisor implements AutoCloseable {
     sandboxes.remove(sandbox);
     sandboxesAwaitingFeed.remove(sandbox);
     untaggedOrphans.releaseOrphans(sandbox);
+    cleanUpIfIdle();
+  }
+
+  private void cleanUpIfIdle() throws IOException {
     if (!namespaces && sandboxes.isEmpty()) {
       // Whichever sandbox owned an untagged orphan has now exited.
       new SubreaperScope(this, tag -> sandboxes.isEmpty() && !ProcessTags.isWellFormed(tag))
@@ -192,7 +196,7 @@ final class Supervisor implements AutoCloseable {
         () -> {
           closing = true;
           sandboxes.forEach(LinuxSandbox::kill);
-          finishShutdownIfIdle();
+          cleanUpIfIdle();
         });
     if (!shutdown.completeOnTimeout(false, SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join()) {
       LOGGER.warn("Task processes still exist {} s after SIGKILL", SHUTDOWN_TIMEOUT.toSeconds());
