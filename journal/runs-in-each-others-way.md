@@ -71,9 +71,36 @@ Each replica's JIT compilers used 26 s of CPU time, so that figure mostly measur
 
 The log is half as long. The times follow the machine's load, so they show neither a gain nor a cost, and the comparison needs a quiet machine.
 
+## On an idle machine
+
+These are single runs on 32 idle cores, which three replicas with start-up caches share with the **simulated** workers, before the three changes below.
+
+| Load | Result |
+| --- | --- |
+| `farm --runs 200 --large-tasks 400000 --restart-replicas`, 5,000 workers, 932,281 tasks | 11,350 completions per second. A small run's command: p50 37, p99 551, maximum 818 ms. Restart of all replicas: 15.7 s, with no task rerun. |
+| `farm --runs 600`, 5,000 workers, 1,690,701 tasks | Cut off after 240 s, including the start of the cluster |
+| `coordinator`, 2,000 workers, three runs | 6,556, 5,990 and 6,164 completions per second, where the third release had over 16,000 |
+| `coordinator --scale 2.7`, 10,000 workers, 81,000 live tasks | Freeze: p50 112, p99 260, maximum 442 ms |
+
+Profiles on eight loaded cores with 1,000 workers found three causes.
+
+| Finding | Change |
+| --- | --- |
+| The 22 longest stalls of the control thread, of 60 to 120 ms, were all the search for deadlocks. While any run has channels, it sorted all workers for each ready queue of every run, once a second. That grows with workers times runs. | Equal requirements share one search, a task without memory needs none, and one task needs no order. The search is gone from the next profile. |
+| A build of 30,000 tasks ended 2.7 s after its last task, which was half of its time. The confirmation of outputs searched a link's 17,000 inputs once for each producer. The first guess, handshakes with the holders, was wrong. | An index of the inputs by producer |
+| A command passed the control thread's queue about ten times. | Its steps have an urgent queue. Only the two commits wait in the ordinary one, since the log's order binds them. After 16 urgent actions another has its turn, so that debuggers cannot starve leases. |
+
+On the loaded cores the leader's I/O threads waited for a CPU six times as long as they ran, so those runs cannot show what the urgent queue gains: p50 67 and 54 ms, p99 387 and 317 ms, and 10,843 and 8,480 completions per second, one run each.
+
+### The restart
+
+One replica with 960,000 tasks, a snapshot of 220 MB and 123 MB of log on disk took 13.7 s until it led, at a load of 290. Its profile is flat: 3.1 s of collection pauses, 3.1 s of CPU time on the control thread (a quarter for the snapshot's indexes, the rest for the log),
+4.6 s for parsing on all cores, 1.5 s for reading the log and 1 s for the start. A heap of 4 GiB with a young generation of up to 1 GiB cut the pauses to 1.9 s, and took 12.8 s. It was not kept, since young pauses would grow and delay freezes.
+
 ## The next limits
 
-1. The collector: young pauses of 40 to 55 ms, and concurrent marking that takes over half a core per replica.
-2. A command passes the control thread's one queue about ten times, each time behind a slice and a committed batch.
-3. A cancellation tells every listener about every live attempt in one step.
-4. The control thread spends 35 to 70 µs per task, mostly in hash lookups by worker and run.
+1. The control thread spends 37 to 50 µs per task on loaded cores, with no method above 4%, mostly in hash lookups by worker and run. Much more needs the state divided by run.
+2. A restart parses and indexes every finished task. 8 s needs finished runs to stay serialized until they are read, and a replay in parallel by run.
+3. The collector: pauses of 17 ms at the median and up to 157 ms on loaded cores, and concurrent marking that takes over half as much CPU time as the control thread.
+4. A command's two commits each wait for the earlier batches, one of which can take 50 ms.
+5. A cancellation tells every listener about every live attempt in one step, which delayed another run by 460 ms at 81,000 attempts.
