@@ -181,6 +181,9 @@ final class StackCollector {
         var command =
             sandbox.attachCommand(
                 tool.formatCommand(taskPid), new StandardStreams(input, output, errors))) {
+      if (tool.equals(StackTool.EU_STACK)) {
+        command.declareChildless();
+      }
       int exitCode = command.waitForExit(TOOL_TIMEOUT).getExitCode();
       if (exitCode == COMMAND_NOT_FOUND) {
         return Optional.empty();

@@ -21,6 +21,7 @@ public final class AttachedCommand implements Closeable {
   private final long tag;
   private final List<WaitStatus> statuses = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
+  private boolean isChildless;
 
   AttachedCommand(SandboxSetup.Result processes, ProcessTags tags, long tag) {
     this.processes = processes;
@@ -33,6 +34,14 @@ public final class AttachedCommand implements Closeable {
     processes.main().getDescriptor().waitUntilReadable(timeout);
     close();
     return statuses.getFirst();
+  }
+
+  /**
+   * Declares that the command starts no process. Its end then needs no search of the machine's
+   * processes, which takes 20 ms with 2,000 live tasks.
+   */
+  public void declareChildless() {
+    isChildless = true;
   }
 
   /**
@@ -74,7 +83,7 @@ public final class AttachedCommand implements Closeable {
       statuses.add(process.reap());
     }
     processes.parent().close();
-    if (processes.init().isEmpty()) {
+    if (processes.init().isEmpty() && !isChildless) {
       ProcessTags.killProcesses(otherTag -> otherTag == tag);
     }
     tags.releaseTag(tag);
