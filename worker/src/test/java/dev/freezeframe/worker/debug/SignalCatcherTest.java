@@ -87,10 +87,9 @@ class SignalCatcherTest {
   @Test
   void followsNewProgramsUnderVirtualTimeAndThroughStops() throws Exception {
     TestTask task =
-        launchWatchedTask(
+        launchFilteredTask(
             "until [ -e end ]; do ls -l . >/dev/null; echo >>heartbeat; done; date +%%s.%%N >time; %s fault"
                 .formatted(program));
-    activateVirtualTime(task);
     for (int cycle = 0; cycle < 30; cycle++) {
       task.waitForHeartbeat();
       task.stopSandbox();
@@ -143,10 +142,7 @@ class SignalCatcherTest {
 
   @Test
   void yieldsToATracerOfTheTask() throws Exception {
-    TestTask task =
-        launchWatchedTask("until [ -e gate ]; do sleep 0.01; done; %s attach".formatted(program));
-    activateVirtualTime(task);
-    Files.writeString(task.directory().resolve("gate"), "\n");
+    TestTask task = launchFilteredTask("%s attach".formatted(program));
 
     assertThat(task.waitForOutput()).isEqualTo("attached\n");
     assertThat(task.sandbox().isDisturbed()).isFalse();
@@ -154,11 +150,7 @@ class SignalCatcherTest {
 
   @Test
   void discardsATaskWhoseChildCannotBeTracedByItsParent() throws Exception {
-    TestTask task =
-        launchWatchedTask(
-            "until [ -e gate ]; do sleep 0.01; done; %s traceme; true".formatted(program));
-    activateVirtualTime(task);
-    Files.createFile(task.directory().resolve("gate"));
+    TestTask task = launchFilteredTask("%s traceme; true".formatted(program));
 
     task.waitForExit();
 
@@ -184,6 +176,17 @@ class SignalCatcherTest {
     var table = new ProcessTable();
     waitUntil(() -> ThreadStatus.readStatus(table, pid, pid).getNumber("TracerPid") != 0);
     Files.createFile(task.directory().resolve("watched"));
+    return task;
+  }
+
+  /** The shell waits without a child, because a stop during a vfork cannot install the filter. */
+  private TestTask launchFilteredTask(String command) throws Exception {
+    TestTask task =
+        launchWatchedTask("mkfifo gate; exec 9<>gate; : >ready; read -r _ <&9; " + command);
+    task.waitUntilFileExists("ready");
+    waitUntil(() -> task.sandbox().listProcesses().getFirst().state() == 'S');
+    activateVirtualTime(task);
+    Files.writeString(task.directory().resolve("gate"), "\n");
     return task;
   }
 
