@@ -20,3 +20,5 @@ The times include the client's start, which was 0.56 s for `status`.
 | `unit 12345 ` | 20 | 0.95 |
 
 A pattern without a literal prefix runs RE2/J's automaton on every byte, with one thread per worker. That is the limit on few workers. Not measured: many machines, and large logs.
+
+Measured again with start-up caches, three times each, at a load of 200: 0.62 to 0.77 s for the first pattern, 1.85 to 2.14 s for the alternation, 0.93 to 1.00 s for `part`, and 1.41 to 2.22 s for `[0-9]+ errors?`.

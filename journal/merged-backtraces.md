@@ -50,6 +50,16 @@ Not built: unwinding in the worker through libdw, whose crash on a damaged file 
 
 `jstack` needs a JVM that executes, so Java frames come from `jhsdb`, which reads a stopped one.
 
+## The worker's own share
+
+The 34 ms that the worker added were never profiled, and were taken for the handover. A CPU profile showed 92% of them in the search for processes that a finished command has left behind,
+which visits every process of the machine. `eu-stack` starts none, so that search is now skipped for it. With 2,000 different stacks on the same 8 vCPUs, at a load of 200, not alternated:
+
+| | Seconds | Workers' CPU seconds |
+| --- | --- | --- |
+| With the search | 10.3, 11.2, 10.3 | 40 to 45 |
+| Without | 4.3, 3.7, 3.9 | 8 to 10 |
+
 ## A wrong guess
 
 Stacks merge by function names and not by program, so that 2,000 different test programs that hang in one library call form one branch. In the measurement

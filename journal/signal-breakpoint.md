@@ -44,6 +44,9 @@ A model tester ran 16 programs under `--if false`, and googletest with pauses, a
 
 `FreezerTest` with the watch enabled only looked hung: a test waits for the state `T`, and a traced process that has stopped itself shows `t`.
 
+Still open, by reading and from that run's slow tests of untagged orphans: without namespaces, a watched orphan that has overwritten its `RLIMIT_LOCKS` probably keeps a freeze partial, because
+another thread of the worker stops such orphans and cannot seize it. A task without a filter, which was executing when the breakpoint was set, keeps a success that its own refused tracer has changed.
+
 ## Cost
 
 Milliseconds inside the task, alternating, on 8 vCPUs of a machine with a load of 100 to 130.
