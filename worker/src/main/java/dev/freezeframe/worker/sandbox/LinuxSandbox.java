@@ -182,15 +182,11 @@ final class LinuxSandbox implements Sandbox {
 
   @Override
   public void discardCommand(String cause) {
-    supervisor
-        .getLoop()
-        .submitAction(
-            () -> {
-              if (lifecycle.getPhase() != Phase.EXITED) {
-                delays.recordDiscard(cause);
-                discards.discardIfDue();
-              }
-            });
+    // A starved event loop can handle a later exit before its queued actions.
+    if (lifecycle.getPhase() != Phase.EXITED) {
+      delays.recordDiscard(cause);
+      supervisor.getLoop().submitAction(discards::discardIfDue);
+    }
   }
 
   @Override
