@@ -54,6 +54,7 @@ public final class RecordedRun {
   public static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
 
   private final Driver driver;
+  private final Set<TaskInfo.LateAttempt.Outcome> lateOutcomes = ConcurrentHashMap.newKeySet();
   private final FreezeframeClient client;
   private final String id;
   private final List<TaskSpec> tasks;
@@ -292,6 +293,11 @@ public final class RecordedRun {
     getArtifactReader().recordLogs(tasks);
   }
 
+  /** Returns what became of the late attempts of a completed run, which may have been deleted. */
+  public Set<TaskInfo.LateAttempt.Outcome> getLateOutcomes() {
+    return Set.copyOf(lateOutcomes);
+  }
+
   private void recordLateAttempts(TaskInfo task) {
     for (var late :
         Objects.requireNonNullElse(task.lateAttempts(), List.<TaskInfo.LateAttempt>of())) {
@@ -301,6 +307,7 @@ public final class RecordedRun {
               .findFirst()
               .orElseThrow()
               .machine();
+      lateOutcomes.add(late.outcome());
       Attempt attempt = new Attempt(task.task(), late.attempt());
       driver.getLog().appendEvent(new LateAttempt(id, attempt, late.outcome(), machine));
     }

@@ -2,7 +2,6 @@ package dev.freezeframe.faults.scenario;
 
 import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.api.task.TaskInfo;
-import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.Interval;
@@ -16,7 +15,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 
 /**
@@ -103,13 +101,10 @@ final class SlowMachineScenario extends Scenario {
   }
 
   private void recordRemedies(RecordedRun run) {
-    for (TaskInfo task : run.listTasks(TaskQuery.ALL)) {
-      for (var late :
-          Objects.requireNonNullElse(task.lateAttempts(), List.<TaskInfo.LateAttempt>of())) {
-        switch (late.outcome()) {
-          case MOVED -> hasMove = true;
-          case DUPLICATED, REPLACED -> hasDuplicate = true;
-        }
+    for (TaskInfo.LateAttempt.Outcome outcome : run.getLateOutcomes()) {
+      switch (outcome) {
+        case MOVED -> hasMove = true;
+        case DUPLICATED, REPLACED -> hasDuplicate = true;
       }
     }
   }
