@@ -37,7 +37,11 @@ the name of a placeholder nor a link. With that, all of libgit2 on a new cluster
 | Handlers | 49.0, 53.3 | 53.4, 58.9 |
 | Workers in all | 90.0, 97.7 | 95.9, 105.3 |
 
-The wall times, 44 and 69 s against 39 and 66 s, show only the load. Paths outside the roots, such as system headers, are still resolved.
+The wall times, 44 and 69 s against 39 and 66 s, show only the load.
+
+Paths outside the roots, such as system headers, were still resolved. Only a link in the last position can give a placeholder another name, so that name now decides for every path, and a program is always resolved.
+The price is a rerun if a task reads through a link on the host that has another name than its target. In `perf` profiles of 200 compiles that each include 15 system headers, one run each at a load of 200 to 330, the
+resolution fell from 641 to 72 ms of the handlers' 5,300. The lookup that follows it rose from 464 to 578 ms, so the gain is about 8% of the handlers, and within the noise of their total.
 
 A call that waits is a blocked call, which a freeze accepts as stopped: in one trial a pause took 26 ms while the file's holders were suspended.
 

@@ -31,3 +31,8 @@ side by side. The bytes that are sent include the control traffic.
 
 The workers' CPU time for the second night rose by about a tenth with these small files: 13.0, 10.5 and 8.8 s before, and 15.2, 11.5 and 9.6 s after, at a load average over 170. Each holder reads and hashes what it
 has, which costs 0.7 s per GB against 3 s for each end of a transfer between machines. Large files and separate machines were not measured.
+
+## Review
+
+A review read the save, the applier and the collector for races with deletion, drains and failover, and ran the random fault tests. It found no wrong result. A holder reserves each blob at the query,
+so the deletion of the earlier run cannot remove it before the pin. One cost remains: a producer deletes its copy of an output below 16 MiB, so a successor on its worker fetches that again.

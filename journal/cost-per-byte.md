@@ -1,0 +1,57 @@
+# What a byte of the nightly costs a worker
+
+## Problem
+
+At [full size](full-size.md) the workers spend 12.4 CPU s per GB of output, and the machines write 3.1 times the output. 8 and 2.7 are required. The question was which passes over a byte can go.
+
+## The profile
+
+`perf` at 999 Hz on `benchmarks/overhead nightly`, with 60 tasks and 2.1 to 2.4 GB on four one-slot workers with a machine ID each, over loopback, with start-up caches. Eight cores of an Intel VM, shared with
+tests, at a machine load of 100 to 200. One run for each column. The first build began 20 s after the workers' start.
+
+| CPU s per GB of output | First build, 47 s | Second build, 16 s | Passes, counted from the code |
+| --- | --- | --- | --- |
+| SHA-256 and the MAC | 1.17 | 1.09 | One hash at 0.79, and about 3.7 MACs at 0.1 |
+| Reading the page cache | 0.51 | 0.43 | The hash, 1.4 sends, 1.3 copies of inputs |
+| Writing it, up to half of that allocating and clearing pages | 0.55 | 0.51 | 1.4 received files, 1.3 copies of inputs |
+| Starting write-back, syncing and dropping pages | 0.14 | 0.12 | |
+| Loopback TCP, both ends | 0.52 | 0.38 | 1.4 transfers |
+| TLS, Netty and the copy into a frame | 1.51 | 0.94 | 1.4 transfers, of which the cipher is 0.3 to 0.4 |
+| The JIT compiler | 1.26 | 0.35 | 0.66 s for each new worker |
+| Everything else, with the interpreter as its largest part | 1.98 | 0.93 | |
+| Total | 7.64 | 4.75 | |
+
+With these passes and rates the floor is about 2.8: the first five rows of the second build, and the cipher. With one transfer instead of 1.4 it is 2.5. **A warm worker is within twice the floor, and its profile is flat.**
+A new worker adds about 1.5 s in all, which at full size, with 1.5 GB for each, is 1 s per GB.
+
+That predicts about 6 for the full size. **The measured 12.4 does not reproduce on one machine**: its kernel share is 7.0 s per GB there and 1.7 to 2.4 here. Those machines have a tunnelled network, less
+memory, and hosts that withhold a tenth of the CPU time. Which of these costs the 5 s is unknown, and needs a kernel profile on such a machine.
+
+**Wrong guess:** that the worker's own overhead dominates, since the first profile had 1.5 s in the tracer and 4.2 s in the compiler. It had begun during the warm-up of the freeze.
+
+## Options
+
+| Option | s per GB of output | Outcome |
+| --- | --- | --- |
+| Pass the MAC on while a blob is still arriving | Up to 0.1, estimated | Built, see below. |
+| Verify a link between two stores of a machine only when it is read | 0.1, estimated | Not built. A fetch would no longer return an intact blob, which the fault tests require. |
+| A MAC for each stripe, so that early stripes are not read back | 0.1, estimated | Not built. It changes the protocol for 2%. |
+| Hash from a mapping | 0.1, estimated | Rejected. An I/O error would be a SIGBUS inside OpenSSL. |
+| `O_DIRECT` for replicas that no task reads | 0.06, estimated | Rejected [again](saving-outputs.md#the-page-cache). |
+| Overwrite the pages of an earlier input copy | 0.3, estimated | Rejected. The idle dirty pages would be written to the disk. |
+| No private copies of inputs | 0.6, estimated, and most writes beyond 2.4 | The only large item. Every way to share them is [unsound or changes the workflow](reused-inputs.md). |
+
+These runs wrote 2.1 to 2.2 times their output, since copies and cache entries were deleted before their write-back. At full size about 1.7 bytes of those are dirty for each byte of output, and the kernel
+writes the ones that outlast 30 s or its threshold of dirty memory.
+
+## The MAC in a distribution tree
+
+A worker that forwarded a blob while it was still receiving it sent no MAC, so its children computed SHA-256. It now passes on the MAC by which it verifies the blob itself.
+`benchmarks/run fan-out --scale 0.004 --size-mb 200` on eight workers, alternated, from `perf`:
+
+| Workers' CPU ms | SHA-256 | The MAC |
+| --- | --- | --- |
+| Before | 473, 680 | 332, 395 |
+| After | 156, 145 | 351, 326 |
+
+One hash remains, the producer's. The time until the last consumer started did not change. In the nightly only the libraries and some links' outputs travel this way.
