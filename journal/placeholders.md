@@ -39,8 +39,8 @@ the name of a placeholder nor a link. With that, all of libgit2 on a new cluster
 
 The wall times, 44 and 69 s against 39 and 66 s, show only the load.
 
-Paths outside the roots, such as system headers, were still resolved. Only a link in the last position can give a placeholder another name, so that name now decides for every path, and a program is always resolved.
-The price is a rerun if a task reads through a link on the host that has another name than its target. In `perf` profiles of 200 compiles that each include 15 system headers, one run each at a load of 200 to 330, the
+Paths outside the roots, such as system headers, are still resolved. Letting the last name decide for those too was built and **not kept**, since a small layer now has no placeholders.
+Its price was a rerun if a task reads through a link on the host that has another name than its target. In `perf` profiles of 200 compiles that each include 15 system headers, one run each at a load of 200 to 330, the
 resolution fell from 641 to 72 ms of the handlers' 5,300. The lookup that follows it rose from 464 to 578 ms, so the gain is about 8% of the handlers, and within the noise of their total.
 
 A call that waits is a blocked call, which a freeze accepts as stopped: in one trial a pause took 26 ms while the file's holders were suspended.
@@ -55,6 +55,19 @@ A call that waits is a blocked call, which a freeze accepts as stopped: in one t
 | A placeholder that damage had extended kept the extra bytes. | The fill truncates it. |
 
 Still true: `exec` fetches every file that the task can see, which in a build larger than one disk fails.
+
+## A backup of the worker
+
+The random fault test copies a live worker's directory with `cp -a`. In one run that opened a placeholder, and an attempt that had read the right bytes was discarded.
+
+| Option | Outcome |
+| --- | --- |
+| Ignore processes outside the sandboxes | Impossible without root, where an event has no PID. With root, the process can have exited. |
+| Ignore the worker's own mount | A mount mark needs root. |
+| Clear an attempt whose observations name no placeholder | Not built. It would trust the lookups whose misses the marks exist to catch. |
+| Placeholders only in a layer with 32 MiB of such files | Chosen. A smaller layer gains a fraction of a second from them, and pays the handlers' cost and this risk. |
+
+The fault remains for large layers, as a known issue. **The layers of the random fault tests are below the threshold**, so those no longer exercise placeholders. Before it, they passed in the review with them.
 
 ## Watching a kept layer
 

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -249,7 +250,7 @@ class NinjaPlaceholdersIT {
         // %s
         """
             .formatted(marker.repeat(FILE_BYTES / marker.length())));
-    project.runScript("cd build; cc -g -o spin spin.c");
+    project.runScript("cd build; cc -g -o spin spin.c; truncate --size 32M padding");
     project.writeFile(
         "build/command",
         probe.createCommand(
@@ -269,6 +270,46 @@ class NinjaPlaceholdersIT {
     assertThat(probe.listStartedAttempts("output")).containsExactly(1);
   }
 
+  @Test
+  void aBackupOfTheWorkerDiscardsNoAttemptWithSmallLayers() throws IOException {
+    checkBackup("rm build/padding");
+  }
+
+  @Test
+  @KnownIssue("backup-discards-attempts")
+  void aBackupOfTheWorkerDiscardsNoAttemptWithPlaceholders() throws IOException {
+    checkBackup("true");
+  }
+
+  private void checkBackup(String preparationScript) throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    String directory = UUID.randomUUID().toString();
+    createDirectory(project, directory);
+    project.runScript(preparationScript);
+    project.writeFile("build/command", probe.createCommand("wait_for_gate end; touch output"));
+    project.writeManifest("build output: sh\n  c = . ./command\n");
+    TestRun run = project.submitPaused();
+    run.resumeThroughApi();
+    probe.waitForStart("output");
+
+    CommandResult backup =
+        CommandRunner.forProgram("find")
+            .run(
+                cluster.getDirectory(),
+                "-ignore_readdir_race",
+                "-path",
+                "*/layers/*/" + directory + "/file",
+                "-exec",
+                "cksum",
+                "{}",
+                "+");
+    probe.openGate("end");
+    run.waitUntilSucceeded();
+
+    assertThat(backup.stdout()).contains(directory);
+    assertThat(probe.listStartedAttempts("output")).containsExactly(1);
+  }
+
   private static boolean isWaiting(String commandLine, String kernelFunction) {
     return CommandRunner.forProgram("ps")
         .run("-e", "-ww", "-o", "wchan:40,args")
@@ -282,12 +323,16 @@ class NinjaPlaceholdersIT {
         project.cluster(), project.runNinja().expectSuccess().parseJson().path("run").asText());
   }
 
-  /** Returns the content of its file, which no other layer has. */
+  /**
+   * Returns the content of its file, which no other layer has. The padding makes the layer large
+   * enough for placeholders.
+   */
   private static String createDirectory(NinjaProject project, String name) throws IOException {
     String content = UUID.randomUUID().toString().repeat(FILE_BYTES / 36);
     project.writeFile("build/" + name + "/file", content);
     project.runScript(
         """
+        truncate --size 32M build/padding
         cd build/%1$s; ln -s file link
         cat /bin/cat file > program
         (echo '#!%1$s/interpreter'; echo 'exec cat %1$s/file'; cat file) > script

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -46,6 +47,12 @@ final class LayerWriter {
 
   /** The digests of all files would take 40 MB for each version of a large source tree. */
   private static final long MIN_LARGE_FILE_BYTES = 64 << 10;
+
+  /**
+   * A layer with less in files that can be deferred is fetched at once. That takes a fraction of a
+   * second, while placeholders slow every observed call and can cost a rerun.
+   */
+  private static final long MIN_DEFERRED_BYTES = 32 << 20;
 
   private final BlobStore store;
   private final BlobFetcher fetcher;
@@ -181,14 +188,20 @@ final class LayerWriter {
                 entries.getFiles().stream(),
                 entries.getLinkedFiles().stream().flatMap(List::stream))
             .collect(Collectors.groupingBy(FileEntry::getPath, Collectors.counting()));
+    Predicate<RemoteTree> canDefer =
+        file ->
+            Placeholders.canDefer(file.entry())
+                && entryCounts.getOrDefault(file.entry().getPath(), 0L) == 1;
+    boolean defersFiles =
+        files.stream()
+                    .filter(canDefer)
+                    .mapToLong(file -> file.entry().getFile().getSizeBytes())
+                    .sum()
+                >= MIN_DEFERRED_BYTES
+            && events.get().isPresent();
     Map<Boolean, List<RemoteTree>> filesByDeferral =
         files.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    file ->
-                        Placeholders.canDefer(file.entry())
-                            && entryCounts.getOrDefault(file.entry().getPath(), 0L) == 1
-                            && events.get().isPresent()));
+            .collect(Collectors.partitioningBy(file -> defersFiles && canDefer.test(file)));
     fetcher.fetchTrees(requireNonNull(filesByDeferral.get(false)), reservation);
     return requireNonNull(filesByDeferral.get(true));
   }
