@@ -24,6 +24,7 @@ A failure of a spared attempt is repeated and hits no breakpoint, as a failed ta
 - The verdict first compared host files too, as for any stale result. An unrelated edge that had opened a FIFO then ran again, because that answer is unknown. The result is as
   new as a fresh one, so only the task's view is compared.
 - Treating the result as that of an override would have ordered it after every writer of a directory that it lists, with a visit of all tasks for each success.
+- Failing a later access and then killing the sandbox left the task 70 ms in which to act on the error. In `RandomCgroupFaultsIT` one recorded a corrupt input. The caller is now killed before its call is answered.
 
 ## Result
 

@@ -84,7 +84,7 @@ public interface TaskExecution {
 
   /**
    * Runs {@code onAccess} if the command may have accessed one of the absolute {@code paths}, and
-   * then {@code onChecked}. A later access fails, and runs {@code onAccess} too.
+   * then {@code onChecked}. A later access kills its process, and runs {@code onAccess} too.
    */
   default void guardSources(List<String> paths, Runnable onAccess, Runnable onChecked) {
     onChecked.run();

@@ -7,6 +7,7 @@ import dev.freezeframe.worker.linux.ProcessMemory;
 import dev.freezeframe.worker.linux.RootDirectory;
 import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
+import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.observation.FileAccess.Operation;
 import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import dev.freezeframe.worker.sandbox.TemporaryDirectories;
@@ -287,7 +288,13 @@ public final class AccessRecorder implements SystemCallHandler {
               && listener.getNumber() != ObservedCall.CONNECT.getNumber()
               && !tryFillAllFiles();
     }
-    refused |= sourceGuard.refusesCalls();
+    if (sourceGuard.refusesCalls()) {
+      // The caller must not act on the refusal in the time until its sandbox is killed.
+      if (listener.isCallPending()) {
+        Signal.KILL.sendToPid(listener.getThreadId());
+      }
+      refused = true;
+    }
     if (!(refused ? listener.refuseCall() : listener.continueCall())) {
       // An interrupted call has not executed. If it is restarted, it arrives again.
       workingDirectory.invalidateDirectory();

@@ -63,7 +63,7 @@ public final class ReplacedSourceGuard {
     }
   }
 
-  /** Returns whether the current call and all later ones must fail. */
+  /** Returns whether the current call and all later ones must not execute. */
   boolean refusesCalls() {
     return refusesCalls;
   }

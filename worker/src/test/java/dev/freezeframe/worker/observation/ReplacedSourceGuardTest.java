@@ -41,7 +41,7 @@ class ReplacedSourceGuardTest {
   }
 
   @Test
-  void laterReadsFailAndTheTaskHasNoObservations() throws Exception {
+  void laterReadKillsTheCallerAndLeavesNoObservations() throws Exception {
     ObservedBuild.Execution execution =
         launchAndGuard("cat b.h", "read x < link.h; read y < link.h; echo \"end:$x$y\"");
     assertThat(hasReportedAccess).isFalse();
@@ -50,7 +50,7 @@ class ReplacedSourceGuardTest {
     execution.task().waitForExit();
 
     assertThat(hasReportedAccess).isTrue();
-    assertThat(execution.task().readLog()).doesNotContain("old");
+    assertThat(execution.task().readLog()).doesNotContain("old", "end:");
     assertThat(execution.recorder().collectObservations(build.createScope(), new DigestCache()))
         .isEmpty();
   }
