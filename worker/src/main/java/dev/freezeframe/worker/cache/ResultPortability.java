@@ -168,7 +168,7 @@ public final class ResultPortability {
             case FILE, EXECUTABLE ->
                 read.getKind() != Observation.Kind.ENTRY
                     || replacedPaths.contains(path)
-                    || isFilePortable(read, recorder.hasExecuted(path), inputs);
+                    || isFilePortable(read, recorder, inputs);
             default -> true;
           };
       if (!isPortable) {
@@ -182,8 +182,9 @@ public final class ResultPortability {
    * A file that contains the path would lead another checkout to this one's files. A program in the
    * project can find its own path, and a script can pass the working directory to a compiler.
    */
-  private boolean isFilePortable(Observation read, boolean isExecuted, LayerView inputs)
+  private boolean isFilePortable(Observation read, AccessRecorder recorder, LayerView inputs)
       throws IOException {
+    boolean isExecuted = recorder.hasExecuted(read.getPath());
     boolean isUploaded = inputs.covers(read.getPath());
     SearchedFile searched = new SearchedFile(project, read.getDetail(), isUploaded, isExecuted);
     if (isExecuted && isUploaded) {
@@ -193,6 +194,9 @@ public final class ResultPortability {
       return true;
     }
     Path file = isUploaded ? inputs.locateFile(read.getPath()) : Path.of(read.getPath());
+    if (isUploaded) {
+      recorder.fillFile(file);
+    }
     try (PushbackInputStream content = new PushbackInputStream(Files.newInputStream(file), 4)) {
       byte[] magic = content.readNBytes(4);
       content.unread(magic);

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.observation;
 
 import dev.freezeframe.action.DigestSource;
+import dev.freezeframe.files.FileStatus;
 import dev.freezeframe.protocol.Observation;
 import dev.freezeframe.worker.linux.InterruptedCalls;
 import dev.freezeframe.worker.linux.ProcessMemory;
@@ -12,6 +13,7 @@ import dev.freezeframe.worker.observation.FileAccess.Operation;
 import dev.freezeframe.worker.sandbox.SystemCallHandler;
 import dev.freezeframe.worker.sandbox.TemporaryDirectories;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -306,6 +308,14 @@ public final class AccessRecorder implements SystemCallHandler {
 
     if (failure.isPresent() && incompletenessReason.isEmpty()) {
       incompletenessReason = failure;
+    }
+  }
+
+  /** Precedes the worker's own read of {@code layerFile}, which the task may only have deleted. */
+  public void fillFile(Path layerFile) throws IOException {
+    if (filler.isPresent()) {
+      FileStatus status = FileStatus.readStatus(layerFile);
+      filler.get().files().fillFile(status.inode(), status.sizeBytes());
     }
   }
 
