@@ -98,6 +98,7 @@ public final class AttemptManager {
     if (!RunStates.isRunning(run.getHeader()) || !run.isReady(task)) {
       throw run.createStateRefusal("abandon task " + task);
     }
+    Replays.endReplay(run, task, /* hasSucceeded= */ false, cluster);
     AttemptResult.Builder result = AttemptResult.newBuilder();
     result
         .getTerminationBuilder()
@@ -132,6 +133,12 @@ public final class AttemptManager {
     AttemptResult result =
         RemoteActionRules.discardChangedSuccess(
             run, task, WriteConflicts.keepRepeatedFailure(run.getTask(task), finished.getResult()));
+    boolean hasSucceeded = result.getTermination().getCause() == Termination.Cause.SUCCESS;
+    Replays.endReplay(run, task, hasSucceeded, cluster);
+    if (!isDuplicate && !run.isCurrent(finished.getAttempt(), TaskState.Phase.ASSIGNED)) {
+      // It is on a cycle, and may have consumed answers to messages that it has not sent.
+      return;
+    }
     if (isDuplicate) {
       if (!isSavedSuccess(result, run.getTask(task).getDuplicate())) {
         SpeculationManager.discardDuplicate(run, task);
@@ -143,7 +150,7 @@ public final class AttemptManager {
     if (SparedAttempts.mustDiscardResult(run.getTask(task), result)) {
       Supersession.supersedeWithConsumers(
           run, List.of(task), AttemptState.SupersessionCause.INPUTS_CHANGED, cluster);
-    } else if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
+    } else if (!hasSucceeded) {
       SpeculationManager.discardDuplicate(run, task);
       if (result.getTermination().hasProbePassed()) {
         finishProbe(run, task, result);
@@ -300,6 +307,7 @@ public final class AttemptManager {
             phase == TaskState.Phase.FAILED
                 && next.getCurrent().hasWorker()
                 && run.getHeader().getFailurePolicy() == FailurePolicy.FAILURE_POLICY_HOLD);
+    Replays.completePrefixes(next.getCurrentBuilder());
     run.setTask(task, next);
     UncommittedInputs.resolveConsumers(run, task, cluster);
   }
@@ -313,7 +321,7 @@ public final class AttemptManager {
           .addKeyValue("cause", result.getTermination().getCause())
           .addKeyValue("message", result.getTermination().getMessage())
           .log("retrying a task");
-      Supersession.supersedeWithConsumers(
+      Supersession.supersedeForReplay(
           run, List.of(task), AttemptState.SupersessionCause.RETRIED, cluster);
       return;
     }

@@ -149,6 +149,7 @@ public final class RunManager {
             .setHasReusableResults(!cluster.isRecordBefore(3))
             .setConfirmsOutputs(
                 created.getConfirmsOutputs() && !created.getSettings().getIsRemoteBuild())
+            .setReplaysSenders(created.getReplaysSenders())
             .setIsOpen(created.getIdleTimeoutMs() > 0)
             .setIdleTimeoutMs(created.getIdleTimeoutMs())
             .setSubmitTimeMs(timeMs)

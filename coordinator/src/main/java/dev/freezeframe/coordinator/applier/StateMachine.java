@@ -163,6 +163,10 @@ public final class StateMachine {
           runs.applyManifestWaitExpired(
               getRun(record), new Epoch(record.getManifestWaitExpiredEpoch()), timeMs);
       case WAIT_EXPIRED -> attempts.applyWaitExpired(getRun(record), record.getWaitExpired());
+      case PREFIX_REPORTED -> Replays.applyReported(getRun(record), record.getPrefixReported());
+      case PREFIX_REPEATED -> Replays.applyRepeated(getRun(record), record.getPrefixRepeated());
+      case REPLAY_ABANDONED ->
+          Replays.applyAbandoned(getRun(record), record.getReplayAbandoned(), cluster);
       case TASK_ABANDONED ->
           attempts.applyAbandoned(getRun(record), record.getTaskAbandoned(), timeMs);
       case DUPLICATE_ASSIGNED ->

@@ -38,6 +38,15 @@ public final class Supersession {
     applyPlan(run, SupersessionPlan.forTasks(run, roots, cause, cluster), cluster);
   }
 
+  /** Like {@link #supersedeWithConsumers}, but keeps the receivers that can await a replay. */
+  static void supersedeForReplay(
+      Run run,
+      Collection<Integer> roots,
+      AttemptState.SupersessionCause cause,
+      ClusterState cluster) {
+    applyPlan(run, SupersessionPlan.forReplay(run, roots, cause, cluster), cluster);
+  }
+
   /** Hides the result of {@code task}, which has gained a dependency, until its next verdict. */
   public static void invalidateView(Run run, int task, ClusterState cluster) {
     Suspension.supersedeDescendants(run, task, cluster);
@@ -69,6 +78,10 @@ public final class Supersession {
                                     .setReason("it continues if its inputs turn out identical"))));
     plan.superseded.stream()
         .forEach(task -> replaceAttempt(run, task, plan.getCause(task), cluster));
+    plan.revokedReplays.stream()
+        .forEach(task -> run.updateAttempt(task, AttemptState.Builder::clearIsReplay));
+    Replays.beginReplays(run, plan.replays, plan.keptReceivers);
+    Suspension.continueReceivers(run);
     plan.stale.stream().forEach(task -> markStale(run, task));
     if (undoesVisibleAttempt) {
       RunHeader header = run.getHeader();
@@ -106,7 +119,7 @@ public final class Supersession {
               });
     }
 
-    supersedeWithConsumers(
+    supersedeForReplay(
         run,
         lostTasks.stream().filter(task -> !run.getTask(task).hasDuplicate()).toList(),
         AttemptState.SupersessionCause.WORKER_LOST,
@@ -183,7 +196,8 @@ public final class Supersession {
                   .clearSandboxRetained()
                   .clearUncommittedInputs()
                   .clearSuspended()
-                  .clearReplacedSources());
+                  .clearReplacedSources()
+                  .clearAwaitedReplays());
       if (run.hasSuspendedTasks()
           && !state.getRevalidation().getChecksReads()
           && (state.getPhase() == TaskState.Phase.SUCCEEDED || TaskStates.isStale(state))) {

@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.CutEvidence;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -30,7 +32,8 @@ import java.util.stream.IntStream;
  * <p>A consumer of files that has succeeded with known observations only becomes <em>stale</em>:
  * its result is hidden until a verdict restores or supersedes it. A restart in a frozen run
  * <em>suspends</em> a live one; see {@link Suspension}. Every other started consumer is superseded,
- * and so is whatever follows a superseded task through {@code needs} or messages.
+ * and so is whatever follows a superseded task through {@code needs} or messages, except the
+ * receivers of a <em>replay</em>; see {@link Replays}.
  */
 public final class SupersessionPlan {
   /** Knows that a live receiver has consumed nothing from a sender. */
@@ -63,6 +66,18 @@ public final class SupersessionPlan {
   /** The live readers of replaced sources that continue, unless an ancestor supersedes them. */
   final BitSet spared = new BitSet();
 
+  /** The {@link #superseded} tasks whose next attempt is a replay. */
+  final BitSet replays = new BitSet();
+
+  /** The receivers that await the {@link #replays}, unless they are superseded or pending. */
+  final BitSet keptReceivers = new BitSet();
+
+  /** The pending replays that lose their receivers. */
+  final BitSet revokedReplays = new BitSet();
+
+  /** The replays whose predecessor was lost, so that its silence was not its own fault. */
+  private final BitSet lostTasks = new BitSet();
+
   private SupersessionPlan(
       Run run, boolean isBeforeVersion3, Exemption exemption, boolean rerunsConsumers) {
     this.run = run;
@@ -86,6 +101,93 @@ public final class SupersessionPlan {
       plan.addPollingReceivers();
     }
     return plan;
+  }
+
+  /** Like {@link #forTasks}, but the senders among the started {@code roots} get a replay. */
+  static SupersessionPlan forReplay(
+      Run run,
+      Collection<Integer> roots,
+      AttemptState.SupersessionCause cause,
+      ClusterState cluster) {
+    if (!run.getHeader().getReplaysSenders()) {
+      return forTasks(run, roots, cause, cluster);
+    }
+    SupersessionPlan plan = new SupersessionPlan(run, false, Exemption.NONE, false);
+    roots.forEach(root -> plan.addReplay(root, cause));
+    for (int root : roots) {
+      TaskState state = run.getTask(root);
+      Termination.Cause end = state.getCurrent().getResult().getTermination().getCause();
+      plan.lostTasks.set(
+          root,
+          cause == AttemptState.SupersessionCause.WORKER_LOST || end == Termination.Cause.LOST);
+      // The replay of a suspended attempt would wait for suspended senders, and they for it. That
+      // of a disturbed one holds its receivers, so the members of a cycle could disturb each other.
+      if (TaskStates.isSuspended(state) || end == Termination.Cause.DISTURBED) {
+        plan.frontier.push(new Visit(root, false));
+      }
+      plan.keepReceivers(root);
+    }
+    plan.visitFrontier();
+    plan.addPollingReceivers();
+    return plan;
+  }
+
+  private void addReplay(int task, AttemptState.SupersessionCause cause) {
+    causesByRoot.put(task, cause);
+    superseded.set(task);
+    replays.set(task, run.getGraph().getTask(task).getReceiversCount() > 0);
+    pushDependents(task);
+  }
+
+  private void keepReceivers(int sender) {
+    for (int receiver : run.getGraph().getTask(sender).getReceiversList()) {
+      if (Replays.canAwaitReplay(run.getTask(receiver), sender)) {
+        keptReceivers.set(receiver);
+      } else if (!superseded.get(receiver)) {
+        frontier.push(new Visit(receiver, false));
+      }
+    }
+  }
+
+  /**
+   * Lets the restarted {@code senders} repeat their messages. Nothing that derives from the old
+   * ones may be visible meanwhile, so each started task downstream is suspended or else superseded.
+   * A sender that is itself downstream gets no replay, since it would need those messages.
+   */
+  private void suspendReceivers(List<Integer> senders) {
+    senders.forEach(sender -> addReplay(sender, AttemptState.SupersessionCause.RESTARTED));
+    Deque<Integer> unvisited = new ArrayDeque<>(senders);
+    while (!unvisited.isEmpty()) {
+      int sender = unvisited.pop();
+      for (int receiver : run.getGraph().getTask(sender).getReceiversList()) {
+        TaskState state = run.getTask(receiver);
+        if (replays.get(sender) && isExempt(sender, receiver)) {
+          continue;
+        }
+        if (superseded.get(receiver)
+            || !isSuspendable.test(receiver)
+            || !Suspension.canSuspendReceiver(run, receiver)
+            || !Replays.canAwaitReplay(state, sender)) {
+          frontier.push(new Visit(receiver, false));
+        } else if (!keptReceivers.get(receiver)) {
+          keptReceivers.set(receiver);
+          suspended.set(receiver, !TaskStates.isSuspended(state));
+          pushLiveDependents(receiver);
+          unvisited.push(receiver);
+        }
+      }
+    }
+    visitFrontier();
+  }
+
+  /** A restarted sender that nobody awaits is an ordinary attempt. */
+  private void clearUnawaitedReplays() {
+    keptReceivers.andNot(superseded);
+    for (int sender : replays.stream().toArray()) {
+      replays.set(
+          sender,
+          run.getGraph().getTask(sender).getReceiversList().stream().anyMatch(keptReceivers::get));
+    }
   }
 
   /** Plans the end of a run, which stops the {@code liveTasks} and changes no finished task. */
@@ -127,7 +229,17 @@ public final class SupersessionPlan {
     if (restart.getCut().getSuspendsConsumers()) {
       plan.isSuspendable = findFrozenTasks(run, restart.getCut());
     }
-    for (int task : RestartManager.listRestartedTasks(restart)) {
+    boolean mayReplay = run.getHeader().getReplaysSenders() && !restart.getRerunConsumers();
+    Map<Boolean, List<Integer>> tasksByReplay =
+        RestartManager.listRestartedTasks(restart).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    task ->
+                        mayReplay
+                            && TaskStates.hasStarted(run.getTask(task))
+                            && run.getGraph().getTask(task).getReceiversCount() > 0));
+    plan.suspendReceivers(tasksByReplay.getOrDefault(true, List.of()));
+    for (int task : tasksByReplay.getOrDefault(false, List.of())) {
       plan.causesByRoot.put(task, AttemptState.SupersessionCause.RESTARTED);
       plan.addTask(task, false);
     }
@@ -139,6 +251,7 @@ public final class SupersessionPlan {
       plan.addReceiversOfStoppedSenders();
     }
     plan.addPollingReceivers();
+    plan.clearUnawaitedReplays();
     return plan;
   }
 
@@ -155,12 +268,13 @@ public final class SupersessionPlan {
   }
 
   /**
-   * A receiver that adds up its expired waits would give up on a task that has to start again. It
-   * may have done so already, since a lost worker is fenced only after a while.
+   * A receiver that adds up its expired waits would give up on a task that has to start again, or
+   * has done so already. That does not apply to the replay of a lost attempt, for which the run's
+   * clock stands still.
    */
   private void addPollingReceivers() {
     TaskGraph graph = run.getGraph();
-    findDelayedTasks().stream()
+    findDelayedTasks(task -> !(lostTasks.get(task) && replays.get(task))).stream()
         .flatMap(
             task -> graph.getTask(task).getReceiversList().stream().mapToInt(Integer::intValue))
         .filter(receiver -> run.getTask(receiver).getCurrent().getHasExpiredWait())
@@ -170,7 +284,7 @@ public final class SupersessionPlan {
   /** Returns the live receivers that go on, and may wait for a task that this plan undoes. */
   BitSet findWaitingReceivers() {
     BitSet receivers = new BitSet();
-    findDelayedTasks().stream()
+    findDelayedTasks(_ -> true).stream()
         .filter(task -> !superseded.get(task))
         .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
         .filter(task -> run.getGraph().getSenders(task).length > 0)
@@ -179,12 +293,14 @@ public final class SupersessionPlan {
   }
 
   /**
-   * In a run with channels, returns the undone tasks and the unfinished ones that wait for them.
+   * In a run with channels, returns the undone tasks that match {@code filter}, and the unfinished
+   * ones that wait for them.
    */
-  private BitSet findDelayedTasks() {
+  private BitSet findDelayedTasks(IntPredicate filter) {
     BitSet delayed = new BitSet();
     if (run.getGraph().hasChannels() && !isBeforeVersion3) {
-      Reachability.addReachableTasks(listAffectedTasks(), run::listUnfinishedSuccessors, delayed);
+      Reachability.addReachableTasks(
+          listAffectedTasks().filter(filter), run::listUnfinishedSuccessors, delayed);
     }
     return delayed;
   }
@@ -241,6 +357,10 @@ public final class SupersessionPlan {
     // A live attempt has the old files, even if it is suspended.
     boolean isLive = run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED;
     frontier.push(new Visit(task, mayKeepResult && !isLive));
+    visitFrontier();
+  }
+
+  private void visitFrontier() {
     while (!frontier.isEmpty()) {
       visitTask(frontier.pop());
     }
@@ -250,6 +370,14 @@ public final class SupersessionPlan {
     int task = visit.task();
     TaskState state = run.getTask(task);
     boolean pending = state.getPhase() == TaskState.Phase.PENDING;
+    // A task cannot be expected to repeat itself once something upstream is undone for good.
+    if (replays.get(task)) {
+      replays.clear(task);
+      pushReceivers(task);
+    } else if (pending && state.getCurrent().getIsReplay() && !revokedReplays.get(task)) {
+      revokedReplays.set(task);
+      pushReceivers(task);
+    }
     if (superseded.get(task)) {
       return;
     }
@@ -266,7 +394,7 @@ public final class SupersessionPlan {
       return;
     }
     boolean maySuspend =
-        TaskStates.isSuspended(state)
+        (TaskStates.isSuspended(state) && !run.getGraph().hasChannels(task))
             || (isSuspendable.test(task) && Suspension.canSuspend(run, task));
     if (!visit.mayKeepResult()
         || rerunsConsumers
@@ -278,10 +406,7 @@ public final class SupersessionPlan {
       pushConsumersOfSuperseded(task);
     } else if (maySuspend) {
       suspended.set(task, !TaskStates.isSuspended(state));
-      // A consumer may have started while this attempt was saving its outputs.
-      Arrays.stream(run.getGraph().getDependents(task))
-          .filter(dependent -> run.getTask(dependent).getPhase() == TaskState.Phase.ASSIGNED)
-          .forEach(dependent -> frontier.push(new Visit(dependent, false)));
+      pushLiveDependents(task);
     } else if (!stale.get(task)) {
       stale.set(task);
       // The results downstream of a pending task are hidden already.
@@ -301,6 +426,13 @@ public final class SupersessionPlan {
   }
 
   private void pushConsumersOfSuperseded(int task) {
+    pushDependents(task);
+    if (TaskStates.hasStarted(run.getTask(task))) {
+      pushReceivers(task);
+    }
+  }
+
+  private void pushDependents(int task) {
     TaskGraph graph = run.getGraph();
     for (int dependent : graph.getDependents(task)) {
       frontier.push(new Visit(dependent, true));
@@ -309,11 +441,29 @@ public final class SupersessionPlan {
       for (int dependent : graph.getOrderedDependents(task)) {
         frontier.push(new Visit(dependent, false));
       }
-      for (int receiver : graph.getTask(task).getReceiversList()) {
-        if (!exemption.hasConsumedNothing(task, receiver)) {
-          frontier.push(new Visit(receiver, false));
-        }
+    }
+  }
+
+  /** A consumer may have started while the attempt of {@code task} was saving its outputs. */
+  private void pushLiveDependents(int task) {
+    Arrays.stream(run.getGraph().getDependents(task))
+        .filter(dependent -> run.getTask(dependent).getPhase() == TaskState.Phase.ASSIGNED)
+        .forEach(dependent -> frontier.push(new Visit(dependent, false)));
+  }
+
+  private void pushReceivers(int task) {
+    for (int receiver : run.getGraph().getTask(task).getReceiversList()) {
+      if (!isExempt(task, receiver)) {
+        frontier.push(new Visit(receiver, false));
       }
     }
+  }
+
+  /** A replay stands for its predecessor, which may have consumed more. */
+  private boolean isExempt(int sender, int receiver) {
+    TaskState state = run.getTask(receiver);
+    return !state.getCurrent().getIsReplay()
+        && TaskStates.findAwaitedReplay(state, sender).isEmpty()
+        && exemption.hasConsumedNothing(sender, receiver);
   }
 }

@@ -15,16 +15,25 @@ import java.util.stream.IntStream;
 /**
  * Keeps a frozen attempt across the restart of an ancestor. Nobody knows what it will still read,
  * so it continues only if every ancestor that executed again has left identical outputs, and no
- * ancestor has gained a dependency.
+ * ancestor has gained a dependency. A task with channels is kept across the restart of a sender
+ * upstream instead, and continues once that has {@linkplain Replays repeated its messages}.
  */
 final class Suspension {
   private Suspension() {}
 
   /** Returns whether files alone decide if the live attempt of {@code task} is still valid. */
   static boolean canSuspend(Run run, int task) {
+    return !run.getGraph().hasChannels(task) && canStayStopped(run, task);
+  }
+
+  /** A replay has to execute, since suspended attempts may await it. */
+  static boolean canSuspendReceiver(Run run, int task) {
+    return !run.getTask(task).getCurrent().getIsReplay() && canStayStopped(run, task);
+  }
+
+  private static boolean canStayStopped(Run run, int task) {
     return run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED
         && run.haveDependenciesSucceeded(task)
-        && !run.getGraph().hasChannels(task)
         && !run.getGraph().getTask(task).getEdge().getObservesTimestamps()
         // The next attempt stops at the same breakpoint, whereas a resume would release this one.
         && run.getHeader().getHitsList().stream()
@@ -69,18 +78,28 @@ final class Suspension {
     if (run.hasSuspendedTasks()) {
       for (int task : run.getGraph().getDependents(producer)) {
         if (TaskStates.isSuspended(run.getTask(task)) && run.haveDependenciesSucceeded(task)) {
-          run.updateAttempt(
-              task,
-              attempt ->
-                  attempt
-                      .clearSuspended()
-                      .setExplanation(
-                          Explanation.newBuilder()
-                              .setReason(
-                                  "it continued after a restart, because its inputs are identical")));
+          continueAttempt(run, task);
         }
       }
     }
+  }
+
+  /** Continues the suspended attempts with channels, once none of them awaits a replay. */
+  static void continueReceivers(Run run) {
+    if (run.getGraph().hasChannels()
+        && run.listTasksAwaitingReplays()
+            .noneMatch(task -> TaskStates.isSuspended(run.getTask(task)))) {
+      for (int task : run.listSuspendedTasks().filter(run.getGraph()::hasChannels).toArray()) {
+        continueAttempt(run, task);
+      }
+    }
+  }
+
+  private static void continueAttempt(Run run, int task) {
+    Explanation.Builder explanation =
+        Explanation.newBuilder()
+            .setReason("it continued after a restart, because its inputs are identical");
+    run.updateAttempt(task, attempt -> attempt.clearSuspended().setExplanation(explanation));
   }
 
   /** Supersedes the suspended attempts downstream of {@code task}. */

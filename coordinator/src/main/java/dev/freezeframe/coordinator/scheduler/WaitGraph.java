@@ -2,11 +2,8 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
-import dev.freezeframe.protocol.Digraph;
-import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +69,7 @@ final class WaitGraph {
 
   private int[] getComponents() {
     if (components == null || components.length < run.getGraph().getTaskCount()) {
-      List<TaskPlan> tasks = run.getGraph().getPlan().getTasksList();
-      components =
-          Digraph.fromTasks(tasks, TaskPlan::getDependenciesList)
-              .addReversed(Digraph.fromTasks(tasks, TaskPlan::getReceiversList))
-              .findComponents();
+      components = run.getGraph().findWaitComponents();
     }
     return components;
   }

@@ -70,6 +70,8 @@ public final class Run {
   private BitSet tasksWithReadPaths = new BitSet();
   private BitSet tasksWithDuplicates = new BitSet();
   private BitSet tasksWithUncommittedInputs = new BitSet();
+  private BitSet tasksAwaitingReplays = new BitSet();
+  private BitSet liveReplays = new BitSet();
   private OutputWriters outputWriters = new OutputWriters();
   private DeclaredOutputs declaredOutputs = new DeclaredOutputs();
 
@@ -122,6 +124,8 @@ public final class Run {
     tasksWithReadPaths = source.tasksWithReadPaths;
     tasksWithDuplicates = source.tasksWithDuplicates;
     tasksWithUncommittedInputs = source.tasksWithUncommittedInputs;
+    tasksAwaitingReplays = source.tasksAwaitingReplays;
+    liveReplays = source.liveReplays;
     outputWriters = source.outputWriters;
     declaredOutputs = source.declaredOutputs;
     tasksChangedInBatch = true;
@@ -309,6 +313,9 @@ public final class Run {
                     .putPlacement(task, placement));
     tasksWithReadPaths.set(task, state.getCurrent().getReadPathIdsCount() > 0);
     tasksWithUncommittedInputs.set(task, state.getCurrent().getUncommittedInputsCount() > 0);
+    tasksAwaitingReplays.set(task, state.getCurrent().getAwaitedReplaysCount() > 0);
+    liveReplays.set(
+        task, state.getCurrent().getIsReplay() && state.getPhase() == TaskState.Phase.ASSIGNED);
     tasksWithDiagnostics.set(
         task,
         state.getPhase() == TaskState.Phase.FAILED
@@ -384,6 +391,16 @@ public final class Run {
   public boolean isDuplicate(AttemptId attempt) {
     return graph.hasTask(attempt.getTask())
         && TaskStates.isDuplicate(getTask(attempt.getTask()), attempt.getNumber());
+  }
+
+  /** Returns the receivers whose current attempt has {@code awaited_replays}. */
+  public IntStream listTasksAwaitingReplays() {
+    return tasksAwaitingReplays.stream();
+  }
+
+  /** Returns the assigned tasks whose attempt {@code is_replay}. */
+  public IntStream listLiveReplays() {
+    return liveReplays.stream();
   }
 
   public boolean hasSuspendedTasks() {

@@ -223,6 +223,14 @@ public final class TaskGraph {
     return new IndexedList<>(TaskLists.countTasksBelow(cycle, taskCount), index -> cycle[index]);
   }
 
+  /** Returns a number for each task, which two share if each may wait for the other. */
+  public int[] findWaitComponents() {
+    List<TaskPlan> plans = getPlan().getTasksList();
+    return Digraph.fromTasks(plans, TaskPlan::getDependenciesList)
+        .addReversed(Digraph.fromTasks(plans, TaskPlan::getReceiversList))
+        .findComponents();
+  }
+
   /** Returns the index of the named task, or refuses if there is none. */
   public int getTaskIndex(String name) {
     return findIndex(store.indexesByName, name)

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.state;
 
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.AwaitedReplay;
 import dev.freezeframe.protocol.OutboundState;
 import dev.freezeframe.protocol.Revalidation;
 import dev.freezeframe.protocol.TaskPlan;
@@ -9,6 +10,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.UnreapedAttempt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Questions about the state of one task. */
 public final class TaskStates {
@@ -114,6 +116,13 @@ public final class TaskStates {
   public static boolean isUnreaped(TaskState state, int attemptNumber) {
     return listUnreapedAttempts(state).stream()
         .anyMatch(attempt -> attempt.getNumber() == attemptNumber);
+  }
+
+  /** Returns what the current attempt expects the replay of {@code sender} to repeat. */
+  public static Optional<AwaitedReplay> findAwaitedReplay(TaskState state, int sender) {
+    return state.getCurrent().getAwaitedReplaysList().stream()
+        .filter(awaited -> awaited.getSender() == sender)
+        .findFirst();
   }
 
   /** A lost sender has counters, but no log from which its messages and its close could be read. */
