@@ -10,6 +10,7 @@ import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
 import dev.freezeframe.protocol.ClockUpdate;
 import dev.freezeframe.protocol.CoalescedAction;
@@ -48,13 +49,13 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
     final Map<Run, RunChanges> runs = new LinkedHashMap<>();
 
     RunChanges getChanges(Run run) {
-      return runs.computeIfAbsent(run, _ -> new RunChanges(run, clockDescriber));
+      return runs.computeIfAbsent(run, _ -> new RunChanges(run, assignmentCompleter));
     }
   }
 
   private final ClusterState cluster;
   private final Sessions sessions;
-  private final Consumer<Assignment.Builder> clockDescriber;
+  private final Consumer<Assignment.Builder> assignmentCompleter;
   private final CoalescedAction flush;
   private final CoalescedAction directiveFlush;
   private final CoalescedAction budgetRefill;
@@ -73,8 +74,8 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
       Sessions sessions,
       ControlThread thread,
       int pacedFramesPerInterval,
-      Consumer<Assignment.Builder> clockDescriber) {
-    this.clockDescriber = clockDescriber;
+      Consumer<Assignment.Builder> assignmentCompleter) {
+    this.assignmentCompleter = assignmentCompleter;
     this.cluster = cluster;
     this.sessions = sessions;
     this.frameBudget = pacedFramesPerInterval;
@@ -124,11 +125,17 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
                             getPendingFrame(session).getChanges(run).addAttempt(task, former)));
     sendAssignment(run, task);
     // The end of a run supersedes every receiver, so none needs to learn about its senders.
-    if (previous.getPhase() != state.getPhase() && !RunStates.isFinished(run.getHeader())) {
+    boolean hasOtherSource =
+        previous.getPhase() != state.getPhase()
+            || TaskStates.isSuspended(previous) != TaskStates.isSuspended(state);
+    if (hasOtherSource && !RunStates.isFinished(run.getHeader())) {
       changeAssignedWorker(run, task, changes -> changes.addInboundChannels(task));
       for (int receiver : run.getGraph().getTask(task).getReceiversList()) {
         changeAssignedWorker(run, receiver, changes -> changes.addChannel(task, receiver));
       }
+    }
+    if (previous.getCurrent().getAwaitedReplaysCount() > 0) {
+      changeAssignedWorker(run, task, changes -> changes.addRepeatedChannels(task, previous));
     }
     if (previous.getCurrent().getNumber() != state.getCurrent().getNumber()
         && !RunStates.isFinished(run.getHeader())) {
@@ -139,7 +146,7 @@ final class DesiredStatePublisher implements StateListener, SessionListener {
   }
 
   /** Sends the task's assignments again. */
-  private void sendAssignment(Run run, int task) {
+  void sendAssignment(Run run, int task) {
     Placement.listPlacements(run.getTask(task))
         .forEach(
             current ->

@@ -47,6 +47,7 @@ final class Leader {
   private final TermThread thread;
   private final PauseExpiry pauseExpiry;
   private final RunClocks clocks;
+  private final ReplayTracker replays;
 
   Leader(
       long term,
@@ -83,7 +84,7 @@ final class Leader {
             settings.replacesLateAttempts());
     var publisher =
         new DesiredStatePublisher(
-            cluster, sessions, thread, settings.pacedFramesPerInterval(), this::describeClock);
+            cluster, sessions, thread, settings.pacedFramesPerInterval(), this::completeAssignment);
     leases =
         new Leases(
             cluster,
@@ -93,6 +94,8 @@ final class Leader {
             settings.fenceTimeout(),
             ports::confirmLeadership,
             publisher::sendLease);
+    replays =
+        new ReplayTracker(cluster, thread, settings.fenceTimeout(), publisher::sendAssignment);
     var clockPorts =
         new ClockPorts(publisher, () -> clockSteps.getLogTimeMs(ports.getWallTimeMs()));
     var pacer =
@@ -127,6 +130,7 @@ final class Leader {
             leases,
             topology,
             clocks,
+            replays,
             new RevalidationTracker(cluster, proposals, thread, ports::reachVerdicts),
             new SuspensionExpiry(cluster, proposals, thread),
             idleRuns,
@@ -141,8 +145,9 @@ final class Leader {
     return leases.isReachable(worker);
   }
 
-  private void describeClock(Assignment.Builder assignment) {
+  private void completeAssignment(Assignment.Builder assignment) {
     clocks.describeAttempt(assignment);
+    replays.describeAttempt(assignment);
   }
 
   private boolean isAnswerMissing(Run run, WorkerId worker) {
@@ -222,6 +227,11 @@ final class Leader {
     @Override
     public boolean hasUnreachablePeer(WorkerId worker) {
       return scheduler.hasUnreachablePeer(worker);
+    }
+
+    @Override
+    public boolean hasLaggingReplay(Run run, long runningTimeMs) {
+      return replays.hasLaggingReplay(run, runningTimeMs);
     }
 
     @Override

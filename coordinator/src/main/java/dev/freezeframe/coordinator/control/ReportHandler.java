@@ -15,6 +15,8 @@ import dev.freezeframe.protocol.BreakpointHit;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.LocalOutputs;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PrefixRepeated;
+import dev.freezeframe.protocol.PrefixReported;
 import dev.freezeframe.protocol.StepEnd;
 import dev.freezeframe.protocol.WorkerReport;
 import java.util.Optional;
@@ -66,6 +68,7 @@ final class ReportHandler implements SessionListener {
       findRun(session, hit.getAttempt(), Assignment.Disposition.EXECUTE)
           .ifPresent(run -> proposals.propose(createRecord(run).setBreakpointHit(hit)));
     }
+    proposeReplayRecords(session, report);
     for (AttemptFinished finished : report.getFinishedList()) {
       findRun(session, finished.getAttempt(), Assignment.Disposition.EXECUTE)
           .filter(run -> run.getHeader().getEpoch() == finished.getEpoch())
@@ -80,6 +83,22 @@ final class ReportHandler implements SessionListener {
           .findRun(stepEnd.getRun())
           .ifPresent(
               run -> proposals.propose(createRecord(run).setStepEndedEpoch(stepEnd.getEpoch())));
+    }
+  }
+
+  /** These precede a result, which supersedes the receivers that still await its attempt. */
+  private void proposeReplayRecords(WorkerSession session, WorkerReport report) {
+    for (PrefixReported reported : report.getPrefixesList()) {
+      findRun(session, reported.getReceiver(), Assignment.Disposition.EXECUTE)
+          .ifPresent(run -> proposals.propose(createRecord(run).setPrefixReported(reported)));
+    }
+    for (PrefixRepeated repeated : report.getRepeatedPrefixesList()) {
+      findRun(session, repeated.getSender(), Assignment.Disposition.EXECUTE)
+          .ifPresent(run -> proposals.propose(createRecord(run).setPrefixRepeated(repeated)));
+    }
+    for (AttemptId replay : report.getAbandonedReplaysList()) {
+      findRun(session, replay, Assignment.Disposition.EXECUTE)
+          .ifPresent(run -> proposals.propose(createRecord(run).setReplayAbandoned(replay)));
     }
   }
 

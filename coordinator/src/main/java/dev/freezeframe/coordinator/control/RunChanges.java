@@ -35,13 +35,13 @@ final class RunChanges {
   private static final int MAX_CONSECUTIVE_DISTURBED_ATTEMPTS = 3;
 
   private final Run run;
-  private final Consumer<Assignment.Builder> clockDescriber;
+  private final Consumer<Assignment.Builder> assignmentCompleter;
   private final Set<AttemptId> attempts = new LinkedHashSet<>();
   private final Set<ChannelEnds> channels = new LinkedHashSet<>();
   private final Set<ChannelEnds> restartedChannels = new LinkedHashSet<>();
 
-  RunChanges(Run run, Consumer<Assignment.Builder> clockDescriber) {
-    this.clockDescriber = clockDescriber;
+  RunChanges(Run run, Consumer<Assignment.Builder> assignmentCompleter) {
+    this.assignmentCompleter = assignmentCompleter;
     this.run = run;
   }
 
@@ -61,6 +61,17 @@ final class RunChanges {
         addChannel(sender, receiver);
       }
     }
+  }
+
+  /** Adds the channels whose replay {@code receiver} awaited in {@code previous}, and not now. */
+  void addRepeatedChannels(int receiver, TaskState previous) {
+    Set<Integer> senders = new LinkedHashSet<>();
+    previous.getCurrent().getAwaitedReplaysList().forEach(old -> senders.add(old.getSender()));
+    run.getTask(receiver)
+        .getCurrent()
+        .getAwaitedReplaysList()
+        .forEach(awaited -> senders.remove(awaited.getSender()));
+    senders.forEach(sender -> addChannel(sender, receiver));
   }
 
   void addRestartedReceiver(int sender, int receiver) {
@@ -152,7 +163,7 @@ final class RunChanges {
     if (plan.hasTestTimeoutMs()) {
       assignment.setTestTimeoutMs(plan.getTestTimeoutMs());
     }
-    clockDescriber.accept(assignment);
+    assignmentCompleter.accept(assignment);
     return assignment.build();
   }
 
@@ -162,9 +173,16 @@ final class RunChanges {
         ChannelSource.newBuilder()
             .setSender(run.getCurrentAttempt(channel.getSender()))
             .setReceiver(run.getCurrentAttempt(channel.getReceiver()));
-    if (sender.getPhase() == TaskState.Phase.ASSIGNED) {
-      source.setLive(
-          cluster.getRegistration(WorkerId.of(sender.getCurrent().getWorker())).getAddress());
+    TaskState receiver = run.getTask(channel.getReceiver());
+    if (TaskStates.findAwaitedReplay(receiver, channel.getSender()).isPresent()) {
+      source.setAwaitsReplay(true);
+    } else if (sender.getPhase() == TaskState.Phase.ASSIGNED) {
+      // The messages of a suspended sender may derive from a superseded attempt.
+      if (!TaskStates.isSuspended(sender) || TaskStates.isSuspended(receiver)) {
+        source.setLive(
+            cluster.getRegistration(WorkerId.of(sender.getCurrent().getWorker())).getAddress());
+      }
+
     } else if (sender.getPhase() != TaskState.Phase.PENDING) {
       AttemptResult result = sender.getCurrent().getResult();
       SavedChannel.Builder saved =

@@ -54,6 +54,9 @@ final class RunClock {
     /** Returns whether {@code worker} cannot connect to another worker that has a session. */
     boolean hasUnreachablePeer(WorkerId worker);
 
+    /** See {@link ReplayTracker#hasLaggingReplay}. */
+    boolean hasLaggingReplay(Run run, long runningTimeMs);
+
     long getLogTimeMs();
   }
 
@@ -272,7 +275,13 @@ final class RunClock {
       // The margin covers the drift of a worker's clock and the jitter of the announcements.
       result.setMaxCreditNanos(ended.runningNanos + ended.runningNanos / 8 + minToleranceNanos);
     }
-    repeatedWork.findPositionMs(readRunningTimeMs(ended)).ifPresent(result::setRepeatedThroughMs);
+    long nowMs = readRunningTimeMs(ended);
+    repeatedWork.findPositionMs(nowMs).ifPresent(result::setRepeatedThroughMs);
+    if (ports.hasLaggingReplay(run, nowMs)) {
+      result
+          .setAwaitsReplay(true)
+          .setHasSuspendedSenders(run.listSuspendedTasks().anyMatch(upstreamTasks::get));
+    }
     lastResult = result.build();
 
     ClockUpdate update = createUpdate().build();

@@ -91,7 +91,9 @@ final class Submissions {
     }
     return stagePlan(
             plan,
-            id -> LogRecord.newBuilder().setRunCreated(created.toBuilder().setSubmissionId(id)))
+            id ->
+                LogRecord.newBuilder()
+                    .setRunCreated(created.toBuilder().setSubmissionId(id).setReplaysSenders(true)))
         .thenApply(RunManager::formatRunId);
   }
 

@@ -56,13 +56,18 @@ final class ChannelTable {
           Optional.empty(),
           Optional.of(inbound.getReceivedCount()));
     }
-    return new ChannelState(
-        sender,
-        cut.getAttempt(sender).getNumber(),
-        receiver,
-        findCounters(sender).map(counters -> counters.sentByReceiver().getOrDefault(receiver, 0L)),
+    Optional<Long> sentCount =
+        findCounters(sender).map(counters -> counters.sentByReceiver().getOrDefault(receiver, 0L));
+    Optional<Long> receivedCount =
         findCounters(receiver)
-            .map(counters -> counters.receivedBySender().getOrDefault(sender, 0L)));
+            .map(counters -> counters.receivedBySender().getOrDefault(sender, 0L));
+    if (cut.getAttempt(receiver).getAwaitedReplaysList().stream()
+        .anyMatch(awaited -> awaited.getSender() == sender)) {
+      // The channel holds only what the receiver has consumed, until the replay has repeated that.
+      sentCount = receivedCount;
+    }
+    return new ChannelState(
+        sender, cut.getAttempt(sender).getNumber(), receiver, sentCount, receivedCount);
   }
 
   /** Returns what {@code receiver} has received from an attempt that the run's end has stopped. */
@@ -86,9 +91,6 @@ final class ChannelTable {
         endpoint.getOutboundList().stream()
             .collect(Collectors.toMap(OutboundState::getReceiver, OutboundState::getSentCount)),
         endpoint.getInboundList().stream()
-            .filter(
-                inbound ->
-                    inbound.getSenderAttempt() == cut.getAttempt(inbound.getSender()).getNumber())
             .collect(Collectors.toMap(InboundState::getSender, InboundState::getReceivedCount)));
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses each worker's replica peers and relay, and announces them when they change. */
 public final class TopologyPlanner implements SessionListener, StateListener {
-  private static final int PEER_COUNT = 4;
+  public static final int PEER_COUNT = 4;
 
   /** Planning visits every worker, so changes are gathered while many of them join. */
   private static final Duration PLANNING_DELAY = Duration.ofMillis(100);

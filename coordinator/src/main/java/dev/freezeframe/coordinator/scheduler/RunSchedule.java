@@ -615,7 +615,8 @@ final class RunSchedule {
 
   /** Returns whether all attempts wait for messages, and receivers hold what ready tasks need. */
   private boolean mayNeedTimeout(BooleanSupplier receiversHoldMemory) {
-    return reservations.keySet().stream().allMatch(this::isWaitingReceiver)
+    return reservations.keySet().stream()
+            .allMatch(task -> isWaitingReceiver(task) || TaskStates.isSuspended(run.getTask(task)))
         && (queues.keySet().stream().anyMatch(needed -> isPoolFull(needed) || hasPoolHolder(needed))
             || (queues.keySet().stream().anyMatch(needed -> needed.getMemoryBytes() > 0)
                 && receiversHoldMemory.getAsBoolean()));

@@ -87,6 +87,7 @@ public final class Attempt {
   private final ReplacedSourceHold replacedSources;
   private final SignalBreakpoints signals;
   private final DebuggerControl debugger = new DebuggerControl();
+  private final ReplayControl replay;
   private final ExecutionClock clock;
   private final PhaseClock phases;
   private final Deque<SafepointCall> safepointCalls = new ArrayDeque<>();
@@ -142,7 +143,11 @@ public final class Attempt {
     this.signals =
         new SignalBreakpoints(
             breakpoints, ports.execution(), /* isExempt= */ assignment.getFollowsDisturbed());
+
     this.clock = new ExecutionClock(thread, context.getTickInterval());
+    this.replay =
+        new ReplayControl(
+            assignment, context, ports.endpoint(), clock::getElapsed, this::postEvent);
     this.phases = new PhaseClock(thread);
     ports.execution().prepareLaunch(() -> postTransition(Stage.PREPARING, Stage.PREPARED));
     this.replacedSources = new ReplacedSourceHold(ports.execution(), this::postEvent);
@@ -158,9 +163,11 @@ public final class Attempt {
     if (next.getUpstreamRerunCount() > assignment.getUpstreamRerunCount()) {
       ports.endpoint().restartReceiveTimeouts();
       timeoutStart = readTimeoutClock();
+      replay.onUpstreamRerun();
     }
     assignment = next;
     replacedSources.updateAssignment(next);
+    replay.updateReplay(next.getReplay());
     breakpoints.releaseThrough(next.getReleasedHitOrdinal());
     if (next.getDisposition() == Assignment.Disposition.REAP) {
       destroy();
@@ -173,6 +180,7 @@ public final class Attempt {
 
   public void updateSource(ChannelSource source) {
     ports.endpoint().updateSource(source);
+    replay.onSourceUpdated(source);
   }
 
   public void updateReceiver(AttemptId receiver) {
@@ -220,6 +228,7 @@ public final class Attempt {
     if (isLive()) {
       reportActivity();
       reportExpiredWait();
+      replay.repeatReports();
       breakpoints.reportHit();
       reportStepEnd();
       reportedResultEpoch = Optional.empty();
@@ -256,9 +265,11 @@ public final class Attempt {
   }
 
   public void endClockRound(ClockResult round) {
+    replay.abandonIfOverdue(round);
     boolean awaitsRepeatedWork =
-        round.hasRepeatedThroughMs()
-            && round.getRepeatedThroughMs() < assignment.getStartOffsetMs();
+        (round.hasRepeatedThroughMs()
+                && round.getRepeatedThroughMs() < assignment.getStartOffsetMs())
+            || replay.awaitsCatchUp(round);
     ports.endpoint().endClockRound(awaitsRepeatedWork ? 0 : round.getMaxCreditNanos());
     if (stage == Stage.EXECUTING && !findRemainingTime().map(Duration::isPositive).orElse(true)) {
       reconcile();
@@ -310,6 +321,7 @@ public final class Attempt {
     }
     held = !mayAdvance();
     if (!held) {
+      replay.reportOutcomes();
       advanceStage();
     }
     if (held && isExecutingInPause()) {
@@ -485,6 +497,9 @@ public final class Attempt {
   }
 
   private void launchCommand() {
+    if (!replay.tryPrepareLaunch()) {
+      return;
+    }
     // A step never waits for a slot, because frozen attempts keep theirs.
     if (assignment.getQueueable()
         && !isStepping()
@@ -612,6 +627,9 @@ public final class Attempt {
       if (mayHaveUnsavedEdits()) {
         enterStage(Stage.TERMINATED, "exec may have changed the saved files");
         saveResult();
+        return;
+      }
+      if (hasSucceeded() && !replay.tryCompleteComparisons()) {
         return;
       }
       Epoch epoch = getEpoch();

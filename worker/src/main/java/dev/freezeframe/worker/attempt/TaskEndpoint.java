@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -122,6 +123,11 @@ public interface TaskEndpoint {
   /** Returns whether a sender has used {@link #closeChannelsBeforeCommit}. */
   default boolean hasSenderClosedBeforeCommit() {
     return false;
+  }
+
+  /** Is present for each endpoint that can have channels. */
+  default Optional<ReplayEndpoint> findReplayEndpoint() {
+    return Optional.empty();
   }
 
   /** Gives each waiting receive its whole timeout again. */

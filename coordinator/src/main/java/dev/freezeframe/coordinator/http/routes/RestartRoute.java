@@ -44,6 +44,7 @@ import java.nio.file.InvalidPathException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Restarts a task, or previews what that would supersede. */
@@ -81,9 +82,14 @@ record RestartRoute(
     RunView before = Futures.await(service.getRun(parsed.run()));
     EpochCommand command = prepareRestart(parsed, before);
     EpochEvent previewed = previewRestart(before, command.getRestart(), dryRun);
+    Set<Integer> staleTasks = Set.copyOf(previewed.getStaleTasksList());
     // The superseded attempts' counters are gone once the restart has been applied.
     List<MessageRange> ranges =
-        messageRanges.findMessageRanges(before, listAttempts(before, previewed));
+        messageRanges.findMessageRanges(
+            before,
+            listAttempts(before, previewed).stream()
+                .filter(attempt -> !staleTasks.contains(attempt.getTask()))
+                .toList());
     if (dryRun) {
       return describeDryRun(command, before, previewed, ranges);
     }

@@ -283,6 +283,10 @@ final class CallDispatcher {
     return Math.min(clock.getUnconfirmedNanos(), awaitingTime.getElapsedNanos());
   }
 
+  long getAwaitingNanos() {
+    return awaitingTime.getElapsedNanos();
+  }
+
   boolean isAwaitingMessage() {
     return isReceiving() || isPolling;
   }
@@ -343,6 +347,10 @@ final class CallDispatcher {
       }
       removeCall(call.connection);
       call.connection.sendReply(reply);
+      if (inbox.followsHistory() && isReceiving()) {
+        // This call may be the event that a waiting receive had to follow.
+        armTimer(0);
+      }
     }
   }
 
@@ -427,6 +435,11 @@ final class CallDispatcher {
   private boolean tryExpireCall(Call call, long timeoutNanos) {
     if (gate.stepping()) {
       return timeoutNanos == 0;
+    }
+    if (!inbox.mayTimeOut()) {
+      // The wait for a replayed message does not count.
+      call.isOverdue = true;
+      return false;
     }
     boolean isRepeatedPoll = timeoutNanos == 0 && hasReportedTimeout;
     long allowanceNanos = clock.getAllowanceNanos(isRepeatedPoll);

@@ -16,6 +16,7 @@ import java.util.Map;
 /** Holds the endpoints of one worker and routes channel frames to them. Thread-safe. */
 public final class ChannelHub {
   private final WorkerContext context;
+  private final HistoryStore histories = new HistoryStore();
   private final Map<AttemptId, Endpoint> endpoints = new LinkedHashMap<>();
 
   /** Creates a hub without a lease. {@code timers} supplies only the clock and delayed actions. */
@@ -50,15 +51,20 @@ public final class ChannelHub {
     }
   }
 
-  /** Replaces the workers that are probed during a transfer. */
+  /** Replaces the workers that are probed during a transfer, and that keep histories. */
   public void setPeers(List<WorkerAddress> peers) {
     synchronized (context) {
       context.peers = peers;
+      context.historyUploads.chooseHolder();
     }
   }
 
   public void handlePull(PullOrigin origin, ChannelPull pull) {
     synchronized (context) {
+      if (pull.hasHistory()) {
+        handleHistory(origin, pull);
+        return;
+      }
       Endpoint sender = endpoints.get(pull.getSender());
       OutboundChannel channel =
           sender == null ? null : sender.getOutbox().findChannel(pull.getReceiver().getTask());
@@ -69,6 +75,14 @@ public final class ChannelHub {
         // The attempt is not prepared yet or is gone. Keeping the pull would leak it if it is gone.
         origin.sendData(PullAnswers.createUnavailable(pull));
       }
+    }
+  }
+
+  private void handleHistory(PullOrigin origin, ChannelPull pull) {
+    if (pull.hasReceiver()) {
+      origin.sendData(histories.answerRequest(pull));
+    } else {
+      histories.storeChunk(pull.getHistory());
     }
   }
 
@@ -91,8 +105,8 @@ public final class ChannelHub {
     synchronized (context) {
       Endpoint receiver = endpoints.get(data.getReceiver());
       if (receiver != null) {
-        receiver.getInbox().handleData(data, recordCount);
-      } else if (data.getSender().getRun().isEmpty()) {
+        receiver.handleData(data, recordCount);
+      } else if (!data.hasHistory() && data.getSender().getRun().isEmpty()) {
         context.probes.handleAnswer(data);
       }
     }
@@ -102,6 +116,7 @@ public final class ChannelHub {
   public void handleConnected(WorkerAddress worker) {
     synchronized (context) {
       context.getPullers(worker).forEach(LogPuller::restartPull);
+      context.historyUploads.handleConnected(worker);
     }
   }
 }

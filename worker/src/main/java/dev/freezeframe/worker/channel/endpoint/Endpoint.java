@@ -2,12 +2,14 @@ package dev.freezeframe.worker.channel.endpoint;
 
 import dev.freezeframe.protocol.Acknowledgement;
 import dev.freezeframe.protocol.AttemptId;
+import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.worker.attempt.CopyBudget;
+import dev.freezeframe.worker.attempt.ReplayEndpoint;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,18 +37,22 @@ public final class Endpoint implements TaskEndpoint {
   private final Listener listener;
   private final List<Runnable> safepointCallbacks = new ArrayList<>();
   private final CutRecorder cuts;
+  private final EndpointReplay replay;
   private CutPart.Stage stage = CutPart.Stage.NOT_STARTED;
   private volatile boolean stoppedByDebugger;
 
   Endpoint(WorkerContext context, AttemptId attempt, Listener listener) {
     this.context = context;
     this.attempt = attempt;
-    this.inbox = new Inbox(context, this::dispatchCalls);
+    var recorder = new HistoryRecorder(context.historyUploads, attempt);
+    this.inbox = new Inbox(context, recorder, this::dispatchCalls);
     this.outbox =
-        new Outbox(context, attempt, this::dispatchCalls, listener::onDisturbedReceiverReplaced);
+        new Outbox(
+            context, attempt, recorder, this::dispatchCalls, listener::onDisturbedReceiverReplaced);
     this.listener = listener;
     this.clock = new AttemptClock(context::getNanoTime);
     this.dispatcher = new CallDispatcher(context, clock, inbox, outbox, variables, listener);
+    this.replay = new EndpointReplay(context, attempt, inbox, outbox, dispatcher, recorder);
     this.cuts = new CutRecorder(context, inbox, outbox, listener::onCutCopyChanged);
   }
 
@@ -122,6 +128,7 @@ public final class Endpoint implements TaskEndpoint {
     synchronized (context) {
       markExited();
       state = getCounters();
+      inbox.addPrefixes(state);
       unspilledChunks = outbox.getUnspilledChunks();
     }
     return new FinalState(state.putAllVariables(getVariables()).build(), unspilledChunks);
@@ -325,8 +332,17 @@ public final class Endpoint implements TaskEndpoint {
     }
   }
 
-  Inbox getInbox() {
-    return inbox;
+  @Override
+  public Optional<ReplayEndpoint> findReplayEndpoint() {
+    return Optional.of(replay);
+  }
+
+  void handleData(ChannelData data, int recordCount) {
+    if (data.hasHistory()) {
+      replay.handleHistory(data);
+    } else {
+      inbox.handleData(data, recordCount);
+    }
   }
 
   Outbox getOutbox() {
@@ -339,6 +355,7 @@ public final class Endpoint implements TaskEndpoint {
 
   void destroy() {
     markExited();
+    replay.releaseResources();
     outbox.releaseResources();
     cuts.clearCut();
   }

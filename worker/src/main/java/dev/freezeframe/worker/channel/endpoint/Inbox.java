@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelSource;
+import dev.freezeframe.protocol.ConsumedPrefix;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.InboundState;
@@ -16,17 +17,19 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the channels on which one attempt receives, in round-robin order. */
+/** Merges the channels on which one attempt receives, in round-robin order or as in a history. */
 final class Inbox {
   /** A batch ends with the message that reaches this size. */
   private static final int BATCH_BYTES = 256 << 10;
 
   private final WorkerContext context;
+  private final HistoryRecorder recorder;
   private final Runnable onDeliverable;
   private final Map<Integer, LogPuller> pullers = new HashMap<>();
 
@@ -58,7 +61,11 @@ final class Inbox {
   private boolean hasSenderClosedBeforeCommit;
   private boolean stopped;
 
-  Inbox(WorkerContext context, Runnable onDeliverable) {
+  /** Present while the attempt follows the history of its predecessor. */
+  private Optional<HistoryCursor> cursor = Optional.empty();
+
+  Inbox(WorkerContext context, HistoryRecorder recorder, Runnable onDeliverable) {
+    this.recorder = recorder;
     this.context = context;
     this.onDeliverable = onDeliverable;
   }
@@ -118,7 +125,10 @@ final class Inbox {
     if (puller != null && puller.getSender().getNumber() < source.getSender().getNumber()) {
       stopPuller(puller);
       if (endConsumed || consumedPullers.containsKey(sender)) {
-        // This attempt is superseded together with the sender, and must not mix two attempts.
+        // Unless it awaits a replay, this attempt is superseded and must not mix two attempts.
+        if (source.getAwaitsReplay() && !endConsumed) {
+          puller.rewindTo(source);
+        }
         return;
       }
       disturbedPullers.remove(puller);
@@ -149,10 +159,14 @@ final class Inbox {
   List<Reply.Message> takeMessages(int maxCount) {
     List<Reply.Message> messages = new ArrayList<>();
     int batchBytes = 0;
-    while (messages.size() < maxCount && batchBytes < BATCH_BYTES && !readyPullers.isEmpty()) {
-      LogPuller puller = readyPullers.getFirst();
+    while (messages.size() < maxCount && batchBytes < BATCH_BYTES) {
+      LogPuller puller = choosePuller();
+      if (puller == null) {
+        break;
+      }
       if (puller.getBuffer().getNextEpoch().isAfter(epoch)) {
-        withheldPullers.add(readyPullers.removeFirst());
+        readyPullers.remove(puller);
+        withheldPullers.add(puller);
       } else {
         Reply.Message message = takeMessage(puller);
         messages.add(message);
@@ -164,6 +178,50 @@ final class Inbox {
       window.markStarved();
     }
     return messages;
+  }
+
+  /** Returns the channel of the next message, if that has arrived. */
+  private @Nullable LogPuller choosePuller() {
+    if (cursor.isEmpty()) {
+      return readyPullers.isEmpty() ? null : readyPullers.getFirst();
+    }
+    Optional<LogPuller> puller =
+        findNextEvent(HistoryEvent.Kind.RECEIVED).map(event -> pullers.get(event.task()));
+    puller.ifPresent(LogPuller::pullUrgently);
+    return puller.filter(readyPullers::contains).orElse(null);
+  }
+
+  void setCursor(Optional<HistoryCursor> newCursor) {
+    cursor = newCursor;
+  }
+
+  boolean followsHistory() {
+    return cursor.isPresent();
+  }
+
+  /** Returns false in a replay, except where the predecessor went on to send without a message. */
+  boolean mayTimeOut() {
+    return cursor.isEmpty() || findNextEvent(HistoryEvent.Kind.SENT).isPresent();
+  }
+
+  private Optional<HistoryEvent> findNextEvent(HistoryEvent.Kind kind) {
+    return cursor.flatMap(HistoryCursor::findNextEvent).filter(event -> event.kind() == kind);
+  }
+
+  ConsumedPrefix describePrefix(int sender) {
+    LogPuller puller = pullers.get(sender);
+    return (puller == null ? ConsumedPrefix.newBuilder() : puller.getBuffer().describePrefix())
+        .setHasEnded(endConsumed)
+        .setIsDisturbed(puller != null && disturbedPullers.contains(puller))
+        .build();
+  }
+
+  /** Completes the counters of {@link #addCounters} for a result. */
+  void addPrefixes(EndpointState.Builder state) {
+    state.setHasConsumedEnd(endConsumed);
+    for (InboundState.Builder inbound : state.getInboundBuilderList()) {
+      inbound.addAllChecksums(describePrefix(inbound.getSender()).getChecksumsList());
+    }
   }
 
   /** Returns whether a message that has been sent may have yet to arrive. */
@@ -180,13 +238,21 @@ final class Inbox {
 
   /** Consumes the end of the stream if every channel has ended and is empty. */
   boolean takeEndOfStream() {
-    boolean ended =
-        endedSenders.size() == senderNames.size()
-            && !lastEndEpoch.isAfter(epoch)
-            && readyPullers.isEmpty()
-            && withheldPullers.isEmpty();
-    endConsumed |= ended;
-    return ended;
+    if (!endConsumed
+        && endedSenders.size() == senderNames.size()
+        && !lastEndEpoch.isAfter(epoch)
+        && readyPullers.isEmpty()
+        && withheldPullers.isEmpty()
+        && (cursor.isEmpty() || findNextEvent(HistoryEvent.Kind.END_OF_STREAM).isPresent())) {
+      endConsumed = true;
+      recordDelivery(HistoryEvent.Kind.END_OF_STREAM, 0);
+    }
+    return endConsumed;
+  }
+
+  private void recordDelivery(HistoryEvent.Kind kind, int sender) {
+    recorder.recordEvent(kind, sender, 1);
+    cursor.ifPresent(HistoryCursor::countDelivery);
   }
 
   boolean hasConsumedDisturbedSender() {
@@ -230,6 +296,7 @@ final class Inbox {
     PrefetchBuffer buffer = puller.getBuffer();
     AttemptId sender = puller.getSender();
     ByteString payload = buffer.takePayload();
+    recordDelivery(HistoryEvent.Kind.RECEIVED, sender.getTask());
     invalidateUnlessStreaming(puller);
     if (buffer.getReceivedCount() == 1) {
       consumedPullers.put(sender.getTask(), puller);

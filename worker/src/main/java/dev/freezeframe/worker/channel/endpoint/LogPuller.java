@@ -166,6 +166,30 @@ final class LogPuller {
     buffer.clear();
   }
 
+  /**
+   * Continues a stopped puller behind the last delivered message, in the log of a replay. Equal
+   * messages have equal offsets.
+   */
+  void rewindTo(ChannelSource replay) {
+    source = replay;
+    offset = buffer.getReceivedBytes();
+    fetchedCount = buffer.getReceivedCount();
+    backlogBytes = 0;
+    nextRecordBytes = 0;
+    hasReadSavedLog = false;
+    closeEpoch = Optional.empty();
+    changeState(State.IDLE);
+  }
+
+  /** Pulls without waiting for credit, which the buffers of other channels may never return. */
+  void pullUrgently() {
+    pullIfIdle();
+    if (state == State.AWAITING_CREDIT && buffer.isEmpty()) {
+      window.cancelRequest(this);
+      pullBacklog();
+    }
+  }
+
   /** Abandons the current pull and starts the next. */
   void restartPull() {
     endPull(State.IDLE);

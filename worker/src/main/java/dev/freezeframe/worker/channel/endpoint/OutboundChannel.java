@@ -19,6 +19,7 @@ final class OutboundChannel {
   private record Subscription(PullOrigin origin, ChannelPull pull) {}
 
   private final WorkerContext context;
+  private final HistoryRecorder recorder;
   private final ChannelLog log;
   private final Runnable onReceiverReplaced;
   private final Runnable onDisturbedReceiverReplaced;
@@ -32,10 +33,14 @@ final class OutboundChannel {
   private boolean closedBeforeCommit;
 
   OutboundChannel(
-      WorkerContext context, Runnable onReceiverReplaced, Runnable onDisturbedReceiverReplaced) {
+      WorkerContext context,
+      HistoryRecorder recorder,
+      Runnable onReceiverReplaced,
+      Runnable onDisturbedReceiverReplaced) {
     this.onReceiverReplaced = onReceiverReplaced;
     this.onDisturbedReceiverReplaced = onDisturbedReceiverReplaced;
     this.context = context;
+    this.recorder = recorder;
     this.log = new ChannelLog(context.pagePool);
   }
 
@@ -149,6 +154,7 @@ final class OutboundChannel {
 
   private void sendAnswer(Subscription answered, Optional<ByteString> read) {
     if (answered.equals(subscription) && !withheld) {
+      recorder.uploadEvents();
       ChannelPull pull = answered.pull();
       ChannelData answer =
           context.hasLease()

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class Outbox {
 
   private final WorkerContext context;
   private final AttemptId attempt;
+  private final HistoryRecorder recorder;
   private final Runnable onSpilled;
   private final Runnable onDisturbedReceiverReplaced;
   private final Map<Integer, OutboundChannel> channels = new TreeMap<>();
@@ -37,6 +39,8 @@ final class Outbox {
   /** The current attempt numbers of restarted receivers, which can arrive before the channels. */
   private final Map<Integer, Integer> receiverAttemptNumbers = new HashMap<>();
 
+  private final Map<Integer, PrefixComparison> comparisonsByReceiver = new TreeMap<>();
+
   private long unspilledBytes;
   private boolean spillInProgress;
   private boolean sealed;
@@ -45,18 +49,20 @@ final class Outbox {
   Outbox(
       WorkerContext context,
       AttemptId attempt,
+      HistoryRecorder recorder,
       Runnable onSpilled,
       Runnable onDisturbedReceiverReplaced) {
     this.onDisturbedReceiverReplaced = onDisturbedReceiverReplaced;
     this.context = context;
     this.attempt = attempt;
+    this.recorder = recorder;
     this.onSpilled = onSpilled;
   }
 
   void addChannel(int receiver, String receiverName) {
     OutboundChannel channel =
         new OutboundChannel(
-            context, () -> copies.markChanged(receiver), onDisturbedReceiverReplaced);
+            context, recorder, () -> copies.markChanged(receiver), onDisturbedReceiverReplaced);
     channels.put(receiver, channel);
     receiversByName.put(receiverName, receiver);
     channel.updateReceiver(receiverAttemptNumbers.getOrDefault(receiver, 1));
@@ -90,6 +96,11 @@ final class Outbox {
     for (ByteString payload : send.payloads()) {
       unspilledBytes += channel.getLog().appendMessage(epoch, payload);
     }
+    recorder.recordEvent(HistoryEvent.Kind.SENT, receiver, send.payloads().size());
+    PrefixComparison comparison = comparisonsByReceiver.get(receiver);
+    if (comparison != null) {
+      send.payloads().forEach(comparison::addMessage);
+    }
     copies.markChanged(receiver);
     channel.servePull();
     startSpill();
@@ -101,8 +112,28 @@ final class Outbox {
     if (receiver == null) {
       return refuseUnknownReceiver(receiverName);
     }
-    requireNonNull(channels.get(receiver)).close(epoch);
+    OutboundChannel channel = requireNonNull(channels.get(receiver));
+    if (!channel.isClosed()) {
+      recorder.recordEvent(HistoryEvent.Kind.SENT, receiver, 1);
+      Optional.ofNullable(comparisonsByReceiver.get(receiver))
+          .ifPresent(PrefixComparison::endChannel);
+      channel.close(epoch);
+    }
     return Reply.Status.OK;
+  }
+
+  void addComparison(int receiver, PrefixComparison comparison) {
+    comparisonsByReceiver.put(receiver, comparison);
+  }
+
+  void endComparisons() {
+    comparisonsByReceiver.values().forEach(PrefixComparison::endChannel);
+  }
+
+  /** Returns the number of messages to {@code receiver}, plus 1 if that channel is closed. */
+  long countSends(int receiver) {
+    OutboundChannel channel = channels.get(receiver);
+    return channel == null ? 0 : channel.getLog().getMessageCount() + (channel.isClosed() ? 1 : 0);
   }
 
   /** Returns whether any channel was still open. */

@@ -1,6 +1,7 @@
 package dev.freezeframe.worker.channel.endpoint;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.ConsumedPrefix;
 import dev.freezeframe.protocol.Epoch;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -16,8 +17,8 @@ final class PrefetchBuffer {
 
   private final ReceiveWindow window;
   private final Queue<Chunk> chunks = new ArrayDeque<>(1);
+  private final PrefixChecksum checksum = new PrefixChecksum();
   private long memoryBytes;
-  private long receivedCount;
   private long receivedBytes;
 
   PrefetchBuffer(ReceiveWindow window) {
@@ -41,7 +42,12 @@ final class PrefetchBuffer {
 
   /** Returns the number of messages taken so far. */
   long getReceivedCount() {
-    return receivedCount;
+    return checksum.getMessageCount();
+  }
+
+  /** Describes the messages taken so far. */
+  ConsumedPrefix.Builder describePrefix() {
+    return checksum.describePrefix();
   }
 
   /** Returns the size in the log of the messages taken so far. */
@@ -61,9 +67,10 @@ final class PrefetchBuffer {
     if (!chunk.cursor().position(end).hasRemaining()) {
       removeChunk();
     }
-    receivedCount++;
     receivedBytes += end - start;
-    return chunk.records().substring(start + LogFormat.RECORD_HEADER_BYTES, end);
+    ByteString payload = chunk.records().substring(start + LogFormat.RECORD_HEADER_BYTES, end);
+    checksum.addMessage(payload);
+    return payload;
   }
 
   void clear() {

@@ -17,6 +17,7 @@ final class WorkerContext {
   final PrefetchBudget prefetchBudget = new PrefetchBudget(this);
 
   final PeerProbes probes = new PeerProbes(this);
+  final HistoryUploads historyUploads = new HistoryUploads(this);
 
   /** The workers that usually take the second copy of a result. */
   List<WorkerAddress> peers = List.of();
@@ -60,6 +61,12 @@ final class WorkerContext {
     Set<LogPuller> pullers = pullersByWorker.get(worker);
     if (pullers != null && pullers.remove(puller) && pullers.isEmpty()) {
       pullersByWorker.remove(worker);
+      releaseIfUnused(worker);
+    }
+  }
+
+  void releaseIfUnused(WorkerAddress worker) {
+    if (!pullersByWorker.containsKey(worker) && !historyUploads.isHolder(worker)) {
       network.releaseWorker(worker);
     }
   }

@@ -3,6 +3,7 @@ package dev.freezeframe.worker.channel.endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.Identifiers;
 import java.nio.ByteBuffer;
@@ -60,8 +61,9 @@ class LogMemoryTest {
     WorkerContext context = cluster.createContext();
     List<Outbox> outboxes = new ArrayList<>();
     for (int task = 1; task <= senderCount; task++) {
-      outboxes.add(
-          new Outbox(context, Identifiers.createAttemptId("r-1", task, 1), () -> {}, () -> {}));
+      AttemptId attempt = Identifiers.createAttemptId("r-1", task, 1);
+      var recorder = new HistoryRecorder(context.historyUploads, attempt);
+      outboxes.add(new Outbox(context, attempt, recorder, () -> {}, () -> {}));
       outboxes.getLast().addChannel(0, "receiver");
     }
     ByteString payload = ByteString.copyFrom(new byte[recordBytes - LogFormat.RECORD_HEADER_BYTES]);
