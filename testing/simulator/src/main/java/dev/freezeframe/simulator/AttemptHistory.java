@@ -12,16 +12,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What one attempt has really done, as opposed to what the production classes report about it. */
 final class AttemptHistory {
   record SentMessage(ByteString payload, Epoch epoch) {}
+
+  sealed interface ChannelEvent {}
+
+  record Sent(int receiver, int messageCount) implements ChannelEvent {}
+
+  record Closed(int receiver) implements ChannelEvent {}
+
+  record Received(int sender, ByteString payload) implements ChannelEvent {}
+
+  record Ended() implements ChannelEvent {}
 
   /** The messages of the sends that returned, by receiver. */
   private final Map<Integer, List<SentMessage>> sentMessages = new HashMap<>();
 
   /** By sender. */
   final Map<Integer, Integer> receivedCounts = new HashMap<>();
+
+  /** The sends, closes and deliveries, in order. */
+  final List<ChannelEvent> channelEvents = new ArrayList<>();
 
   final Set<Integer> closedReceivers = new HashSet<>();
 
@@ -62,6 +76,18 @@ final class AttemptHistory {
 
   List<SentMessage> getSentMessages(int receiver) {
     return sentMessages.computeIfAbsent(receiver, _ -> new ArrayList<>());
+  }
+
+  List<ByteString> listReceivedPayloads(int sender) {
+    return channelEvents.stream()
+        .flatMap(event -> event instanceof Received received ? Stream.of(received) : Stream.empty())
+        .filter(received -> received.sender() == sender)
+        .map(Received::payload)
+        .toList();
+  }
+
+  boolean hasConsumedEnd() {
+    return channelEvents.contains(new Ended());
   }
 
   int getReceivedCount(int sender) {

@@ -5,9 +5,11 @@ import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.CutPart;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.worker.attempt.CopyBudget;
+import dev.freezeframe.worker.attempt.ReplayEndpoint;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Checks the epochs with which a worker drives one endpoint, and keeps the cuts that it records.
@@ -101,6 +103,11 @@ final class CheckedEndpoint implements TaskEndpoint {
   @Override
   public void endClockRound(long maxCreditNanos) {
     attempt.endpoint.endClockRound(maxCreditNanos);
+  }
+
+  @Override
+  public Optional<ReplayEndpoint> findReplayEndpoint() {
+    return attempt.endpoint.findReplayEndpoint();
   }
 
   @Override

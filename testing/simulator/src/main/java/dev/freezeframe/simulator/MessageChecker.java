@@ -2,6 +2,7 @@ package dev.freezeframe.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.Epoch;
@@ -31,6 +32,8 @@ final class MessageChecker {
         () -> attempt + " completed " + request + " after its cut of epoch " + epoch);
     Property.PROGRESS.check(!(reply instanceof Reply.Refusal), () -> attempt + " got " + reply);
     if (request instanceof Request.Send send) {
+      attempt.history.channelEvents.add(
+          new AttemptHistory.Sent(Workload.getTaskIndex(send.receiver()), send.payloads().size()));
       attempt
           .history
           .getSentMessages(Workload.getTaskIndex(send.receiver()))
@@ -42,9 +45,14 @@ final class MessageChecker {
                   .toList());
     } else if (request instanceof Request.CloseChannel close) {
       attempt.history.closedReceivers.add(Workload.getTaskIndex(close.receiver()));
+      attempt.history.channelEvents.add(
+          new AttemptHistory.Closed(Workload.getTaskIndex(close.receiver())));
     } else if (reply instanceof Reply.Messages batch) {
       batch.messages().forEach(message -> checkDelivery(attempt, message));
-    } else if (reply == Reply.Status.END_OF_STREAM && simulation.state.isCurrent(attempt.id)) {
+    } else if (reply == Reply.Status.END_OF_STREAM
+        && simulation.state.isCurrent(attempt.id)
+        && !attempt.history.hasConsumedEnd()) {
+      attempt.history.channelEvents.add(new AttemptHistory.Ended());
       checkEndOfStream(attempt);
     }
     if (reply == Reply.Status.TIMEOUT && request instanceof Request.Receive receive) {
@@ -131,12 +139,17 @@ final class MessageChecker {
         !simulation.state.isSupersessionComplete(receiver.id),
         () -> "the superseded " + receiver + " got " + message);
     receiver.history.consumedAttempts.add(sender);
+    receiver.history.channelEvents.add(
+        new AttemptHistory.Received(sender.getTask(), message.payload()));
   }
 
   private void checkEndOfStream(SimulatedAttempt receiver) {
     int task = receiver.id.getTask();
     for (int senderTask : simulation.state.getGraph(receiver.id.getRun()).getSenders(task)) {
-      AttemptId sender = simulation.state.getCurrentAttempt(receiver.id.getRun(), senderTask);
+      AttemptId current = simulation.state.getCurrentAttempt(receiver.id.getRun(), senderTask);
+      // The receiver's worker may have yet to learn of the replay.
+      AttemptId sender =
+          awaitsReplay(receiver.id, senderTask) ? ReplayChecker.getPredecessor(current) : current;
       AttemptHistory history = simulation.checker.getHistory(sender);
       Property.P4_EXACTLY_ONCE.check(
           (history.succeeded || history.closedReceivers.contains(task))
@@ -160,10 +173,7 @@ final class MessageChecker {
             .sum();
     long receivedCount =
         getCounters(receiver, new Epoch(header.getEpoch())).getInboundList().stream()
-            .filter(
-                channel ->
-                    channel.getSender() == senderTask
-                        && channel.getSenderAttempt() == sender.getNumber())
+            .filter(channel -> channel.getSender() == senderTask)
             .mapToLong(InboundState::getReceivedCount)
             .sum();
     List<AttemptHistory.SentMessage> sent = getVisibleHistory(sender).getSentMessages(receiverTask);
@@ -171,7 +181,7 @@ final class MessageChecker {
     Property.P2_CONSISTENT_CUT.check(
         sentCount == sent.size()
             && receivedCount == actualReceivedCount
-            && receivedCount <= sentCount,
+            && (receivedCount <= sentCount || awaitsReplay(receiver, senderTask)),
         () ->
             "epoch %d of %s has %d sent and %d received from task %d to task %d, but they were %d and %d"
                 .formatted(
@@ -186,6 +196,10 @@ final class MessageChecker {
     if (receivedCount < sentCount) {
       simulation.countEvent("channels with messages in flight in a cut");
     }
+  }
+
+  private boolean awaitsReplay(AttemptId receiver, int sender) {
+    return TaskStates.findAwaitedReplay(simulation.state.getTask(receiver), sender).isPresent();
   }
 
   /** Returns the counters that an inspection of the cut reads for a current attempt. */

@@ -31,9 +31,11 @@ final class PromiseChecker {
   private final Map<String, Map<AttemptId, SimulatedAttempt>> attemptsByRun = new HashMap<>();
   private final TransitionChecker transitions;
   private final DuplicateChecker duplicates;
+  private final ReplayChecker replays;
 
   PromiseChecker(Simulation simulation) {
     this.simulation = simulation;
+    replays = new ReplayChecker(simulation);
     transitions = new TransitionChecker(simulation);
     duplicates = new DuplicateChecker(simulation);
   }
@@ -57,6 +59,7 @@ final class PromiseChecker {
     String run = after.getHeader().getId();
     transitions.checkRecord(record, before, after);
     duplicates.checkRecord(record, before, after);
+    replays.checkRecord(record, before, after);
     simulation.files.checkRun(after);
     if (record.getVerdict().getDecided().getDecision() == Explanation.Decision.RESTORED) {
       recordRevalidation(record.getVerdict().getAttempt());
@@ -75,8 +78,12 @@ final class PromiseChecker {
       if (TaskStates.isSuspended(before.getTasks(task))
           && !TaskStates.isSuspended(after.getTasks(task))) {
         boolean continues = after.getTasks(task).getPhase() == TaskState.Phase.ASSIGNED;
-        simulation.countEvent("suspended attempts " + (continues ? "continued" : "superseded"));
-        if (continues) {
+        simulation.countEvent(
+            (simulation.state.getGraph(run).hasChannels(task)
+                    ? "suspended receivers "
+                    : "suspended attempts ")
+                + (continues ? "continued" : "superseded"));
+        if (continues && !simulation.state.getGraph(run).hasChannels(task)) {
           recordRevalidation(simulation.state.getCurrentAttempt(run, task));
         }
       }
@@ -141,7 +148,7 @@ final class PromiseChecker {
 
   /**
    * Checks that a current attempt, unless it has failed or is stale, has consumed only current
-   * attempts, or has been restored since their successors became current.
+   * attempts, awaits their replays, or has been restored since their successors became current.
    */
   void checkConsumedAttempts(SimulatedAttempt attempt) {
     CommittedState state = simulation.state;
@@ -151,7 +158,9 @@ final class PromiseChecker {
           task.getRevalidation().getStale().getResult().hasObservations()
               && attempt.history.receivedCounts.isEmpty(),
           () -> attempt + " is stale, but files alone cannot show that it is still valid");
-    } else if (state.isCurrent(attempt.id) && TaskStates.isSuspended(task)) {
+    } else if (state.isCurrent(attempt.id)
+        && TaskStates.isSuspended(task)
+        && !state.getGraph(attempt.id.getRun()).hasChannels(attempt.id.getTask())) {
       Property.P6_SUPERSEDED_OUTPUTS.check(
           attempt.history.receivedCounts.isEmpty(),
           () -> attempt + " is suspended, but has received messages");
@@ -160,6 +169,7 @@ final class PromiseChecker {
       for (AttemptId consumed : attempt.history.consumedAttempts) {
         Property.P6_SUPERSEDED_OUTPUTS.check(
             state.isCurrent(attempt.history.revalidatedProducers.getOrDefault(consumed, consumed))
+                || replays.awaitsReplayOf(attempt.id, consumed)
                 || (task.getPhase() == TaskState.Phase.SUCCEEDED
                     && isStoppedSenderOf(attempt.id, consumed)),
             () ->

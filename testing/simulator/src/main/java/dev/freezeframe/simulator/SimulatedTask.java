@@ -37,6 +37,8 @@ final class SimulatedTask implements TaskConnection {
   private boolean timerArmed;
   private boolean disturbed;
   private int payloadCount;
+  private int inputCount;
+  private int inputHash;
 
   SimulatedTask(Simulation simulation, SimulatedProcess worker, SimulatedAttempt attempt) {
     this.simulation = simulation;
@@ -105,8 +107,17 @@ final class SimulatedTask implements TaskConnection {
     simulation.messageChecker.recordCall(attempt, pendingRequest.orElseThrow(), reply);
     cooperative |= pendingRequest.equals(Optional.of(new Request.Connect(true)));
     pendingRequest = Optional.empty();
+    if (reply instanceof Reply.Messages batch) {
+      for (Reply.Message message : batch.messages()) {
+        inputCount++;
+        inputHash = 31 * inputHash + message.payload().toStringUtf8().hashCode();
+      }
+    }
     Instruction current = program.getFirst();
-    boolean repeats = current instanceof Instruction.Drain || current instanceof Instruction.Poll;
+    boolean repeats =
+        current instanceof Instruction.Drain
+            || current instanceof Instruction.Poll
+            || current instanceof Instruction.ReceiveUntil;
     if (!repeats || reply == Reply.Status.END_OF_STREAM) {
       program.removeFirst();
     } else if (current instanceof Instruction.Poll poll && reply == Reply.Status.TIMEOUT) {
@@ -145,12 +156,16 @@ final class SimulatedTask implements TaskConnection {
           sendRequest(
               new Request.Send(
                   Workload.getTaskName(send.receiver()),
-                  Stream.generate(() -> createPayload(send.paddingBytes()))
-                      .limit(send.messageCount())
-                      .toList()));
+                  Stream.generate(() -> createPayload(send)).limit(send.messageCount()).toList()));
       case Instruction.Call call -> sendRequest(call.request());
       case Instruction.Drain drain ->
           sendRequest(new Request.Receive(drain.batchSize(), OptionalLong.empty()));
+      case Instruction.ReceiveUntil until when inputCount < until.totalCount() ->
+          sendRequest(new Request.Receive(1, OptionalLong.empty()));
+      case Instruction.ReceiveUntil _ -> {
+        program.removeFirst();
+        wakeUpAfter(Duration.ZERO);
+      }
       case Instruction.Poll _ -> sendRequest(new Request.Receive(1, OptionalLong.of(0)));
       case Instruction.Fail _ -> exitWith(Termination.Cause.EXIT_CODE);
       case Instruction.ArmTimer _ -> {
@@ -175,8 +190,14 @@ final class SimulatedTask implements TaskConnection {
         });
   }
 
-  private ByteString createPayload(int paddingBytes) {
+  private ByteString createPayload(Instruction.Send send) {
+    String origin =
+        switch (send.content()) {
+          case ATTEMPT -> attempt.toString();
+          case INPUTS -> "task %d after %08x".formatted(attempt.id.getTask(), inputHash);
+          case NOTHING -> "task " + attempt.id.getTask();
+        };
     return ByteString.copyFromUtf8(
-        attempt + " message " + ++payloadCount + " ".repeat(paddingBytes));
+        origin + " message " + ++payloadCount + " ".repeat(send.paddingBytes()));
   }
 }

@@ -50,6 +50,9 @@ public final class SimulatorMain implements Callable<Integer> {
       description = "Add stale results, earlier builds and graphs that grow.")
   boolean reuse;
 
+  @Option(names = "--replays", description = "Use channel graphs that can repeat their messages.")
+  boolean replays;
+
   @Option(names = "--small-steps", description = "Slice and fork every run, as if it were large.")
   boolean smallSteps;
 
@@ -86,7 +89,9 @@ public final class SimulatorMain implements Callable<Integer> {
             ? new StorageScenario(seed, interceptor, growth)
             : reuse
                 ? new ReuseScenario(seed, interceptor)
-                : new RandomScenario(seed, interceptor, contention);
+                : replays
+                    ? new ReplayScenario(seed, interceptor)
+                    : new RandomScenario(seed, interceptor, contention);
     if (speculation) {
       RandomSpeculation.addTo(scenario);
     }

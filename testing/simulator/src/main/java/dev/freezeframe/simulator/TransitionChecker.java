@@ -334,6 +334,9 @@ final class TransitionChecker {
         && !simulation.checker.getHistory(record.getAttemptFinished().getAttempt()).succeeded) {
       affected.set(record.getAttemptFinished().getAttempt().getTask());
     }
+    if (new ReplayChecker(simulation).endsUnrepeatedReplay(record, before)) {
+      affected.set(ReplayChecker.getReplay(record).getTask());
+    }
     addDownstreamTasks(affected, before, /* includesReceivers= */ true);
     return affected;
   }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptResult;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.Identifiers;
 import dev.freezeframe.protocol.LogRecord;
+import dev.freezeframe.protocol.PrefixRepeated;
 import dev.freezeframe.protocol.RestartCommand;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerAddress;
@@ -76,6 +78,17 @@ final class InjectedDefectTest {
       @Override
       public ChannelData interceptChannelData(ChannelData data) {
         return data.toBuilder().setRecords(data.getRecords().concat(data.getRecords())).build();
+      }
+    },
+    DIFFERENT_MESSAGES_REPORTED_AS_REPEATED(Property.P4_EXACTLY_ONCE) {
+      @Override
+      public LogRecord interceptProposal(LogRecord record) {
+        AttemptId replay = record.getReplayAbandoned();
+        PrefixRepeated.Builder repeated =
+            PrefixRepeated.newBuilder().setSender(replay).setReceiver(replay.getTask() + 1);
+        return record.hasReplayAbandoned()
+            ? record.toBuilder().setPrefixRepeated(repeated).build()
+            : record;
       }
     },
     MACHINE_IDS_MADE_UNIQUE(Property.P5_DURABLE_ARTIFACTS) {
@@ -155,7 +168,12 @@ final class InjectedDefectTest {
   }
 
   private static boolean isCaught(Defect defect, long seed) {
-    Throwable failure = catchThrowable(new RandomScenario(seed, defect)::run);
+    return isCaught(defect, seed, new RandomScenario(seed, defect))
+        || isCaught(defect, seed, new ReplayScenario(seed, defect));
+  }
+
+  private static boolean isCaught(Defect defect, long seed, SeededScenario scenario) {
+    Throwable failure = catchThrowable(scenario::run);
     return failure != null
         && failure.getMessage().startsWith("seed " + seed + " ")
         && failure.getMessage().contains(defect.violatedProperty.name());

@@ -14,6 +14,7 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,7 +84,13 @@ final class RestartRaceTest {
   @Test
   void endOfStreamCountsAsConsumption() {
     var close = new Instruction.Call(new Request.CloseChannel(Workload.getTaskName(1)));
-    scenario.addTask(CONNECT, close, computeFor(10)).addReceivers(1);
+    scenario
+        .addTask(
+            attempt ->
+                attempt.getNumber() == 1
+                    ? List.of(CONNECT, close, computeFor(10))
+                    : List.of(CONNECT, sendTo(1)))
+        .addReceivers(1);
     scenario.addTask(CONNECT, DRAIN, computeFor(10));
     scenario.startRun();
     scenario.freezeRun();
