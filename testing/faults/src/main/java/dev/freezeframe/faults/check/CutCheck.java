@@ -74,12 +74,10 @@ final class CutCheck extends RunCheck {
           cut.epoch(),
           channel);
       if (stoppedIntervals.isPresent()) {
-        checkCounter(
-            cut.epoch(),
-            channel,
-            Activity.Kind.SENT,
-            sent,
-            stoppedIntervals.get().apply(channel.sender()));
+        Interval senderStopped = stoppedIntervals.get().apply(channel.sender());
+        if (!(sent == received && hasReceivedOnlyFromEarlierAttempts(channel))) {
+          checkCounter(cut.epoch(), channel, Activity.Kind.SENT, sent, senderStopped);
+        }
         checkCounter(
             cut.epoch(),
             channel,
@@ -88,6 +86,19 @@ final class CutCheck extends RunCheck {
             stoppedIntervals.get().apply(channel.receiver()));
       }
     }
+  }
+
+  /** Until a replay has repeated those messages, the cut shows only them as sent. */
+  private boolean hasReceivedOnlyFromEarlierAttempts(ChannelInfo channel) {
+    List<Activity> ranges =
+        run.findExecution(new Attempt(channel.receiver(), channel.receiverAttempt())).stream()
+            .flatMap(
+                execution ->
+                    execution.listActivities(Activity.Kind.RECEIVED, channel.sender()).stream())
+            .filter(range -> range.firstNumber() <= requireNonNull(channel.received()))
+            .toList();
+    return !ranges.isEmpty()
+        && ranges.getLast().peer().attempt().number() < channel.senderAttempt();
   }
 
   /** A cooperative task's count is exact. A preemptive task may be stopped inside one call. */
@@ -139,7 +150,7 @@ final class CutCheck extends RunCheck {
             .map(
                 sender ->
                     new PayloadRange(
-                        sender.stamp(),
+                        sender.stamp().toPayloadStamp(),
                         requireNonNull(channel.received()) + 1,
                         requireNonNull(channel.sent())))
             .toList();

@@ -9,7 +9,7 @@ import dev.freezeframe.faults.history.Stamp;
 import dev.freezeframe.faults.history.TaskSpec;
 import java.util.List;
 
-/** P4: an attempt receives a prefix of one sender attempt's messages, and a final attempt all. */
+/** P4: an attempt receives a prefix of a sender's messages, and a final attempt all. */
 final class DeliveryCheck extends RunCheck {
   DeliveryCheck(RunRecords run, Report report) {
     super(Promise.P4_EXACTLY_ONCE, run, report);
@@ -41,6 +41,10 @@ final class DeliveryCheck extends RunCheck {
     Stamp sender = ranges.getFirst().peer();
     long receivedCount = 0;
     for (Activity range : ranges) {
+      if (isReplayOf(range.peer(), sender)) {
+        sender = range.peer();
+        report.addCount("channels continued by a replay", 1);
+      }
       expectThat(
           range.peer().equals(sender),
           "%s received from both %s and %s",
@@ -55,10 +59,21 @@ final class DeliveryCheck extends RunCheck {
           range.peer(),
           receivedCount);
       receivedCount = range.lastNumber();
+      checkSent(receiver, sender, receivedCount);
     }
+    report.addCount("messages received", receivedCount);
+  }
+
+  /** The messages of any other task differ between its attempts. */
+  private static boolean isReplayOf(Stamp replay, Stamp sender) {
+    return TaskSpec.isRepeatable(sender.attempt().task())
+        && replay.attempt().number() > sender.attempt().number();
+  }
+
+  private void checkSent(Attempt receiver, Stamp sender, long receivedCount) {
     long sentCount =
         run.findExecution(sender.attempt())
-            .filter(execution -> execution.stamp().equals(sender))
+            .filter(execution -> execution.stamp().toReceivedStamp().equals(sender))
             .map(execution -> execution.countSentMessages(receiver.task()))
             .orElse(0L);
     expectThat(
@@ -68,14 +83,14 @@ final class DeliveryCheck extends RunCheck {
         receivedCount,
         sender,
         sentCount);
-    report.addCount("messages received", receivedCount);
   }
 
   private void checkFinalChannel(Execution sender, Execution receiver) {
     long sentCount = sender.countSentMessages(receiver.getAttempt().task());
+    Stamp expected = sender.stamp().toPayloadStamp();
     long receivedCount =
         receiver.listActivities(Activity.Kind.RECEIVED).stream()
-            .filter(range -> range.peer().equals(sender.stamp()))
+            .filter(range -> range.peer().toPayloadStamp().equals(expected))
             .mapToLong(Activity::lastNumber)
             .max()
             .orElse(0);

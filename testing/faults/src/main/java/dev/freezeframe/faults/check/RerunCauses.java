@@ -2,6 +2,7 @@ package dev.freezeframe.faults.check;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CommandReply;
 import dev.freezeframe.faults.history.Event.Completion;
@@ -23,7 +24,8 @@ import java.util.stream.Stream;
 /**
  * Bounds how often a task may run: once, plus once for each restart and each lost, moved or
  * disturbed attempt of itself or of a task with a path to it, and once for each duplicate of its
- * own. {@link LateAttemptCheck} requires a cause for each move and duplicate.
+ * own. {@link LateAttemptCheck} requires a cause for each move and duplicate. A task on a cycle
+ * runs once more if its own replay differs.
  */
 final class RerunCauses {
   private final RunRecords run;
@@ -101,7 +103,31 @@ final class RerunCauses {
     return findUpstreamTasks(saved.task()).stream()
         .filter(task -> !task.equals(saved.task()))
         .flatMap(task -> listPossiblyLostAttempts(task).stream())
+        .flatMap(lost -> Stream.concat(Stream.of(lost), listReplacedReceivers(lost, saved)))
         .anyMatch(lost -> run.findReplacementMs(lost) + 2 * run.getClockToleranceMs() > endMs);
+  }
+
+  /**
+   * Returns the receivers of {@code lost} that precede or equal {@code saved}, and were replaced
+   * without a restart. That happens only once the replay of {@code lost} has differed.
+   */
+  private Stream<Attempt> listReplacedReceivers(Attempt lost, Attempt saved) {
+    Set<String> upstreamTasks = findUpstreamTasks(saved.task());
+    return run.listExecutions().stream()
+        .filter(
+            execution ->
+                execution.listActivities(Activity.Kind.RECEIVED).stream()
+                    .anyMatch(range -> range.peer().attempt().equals(lost)))
+        .map(Execution::getAttempt)
+        .filter(attempt -> upstreamTasks.contains(attempt.task()))
+        .filter(attempt -> attempt.number() <= run.countReruns(attempt.task()))
+        .filter(attempt -> !isSupersededByRestart(attempt));
+  }
+
+  private long countReplaysOnCycle(String task) {
+    return Graphs.findReachable(getPredecessors(task), this::getPredecessors).contains(task)
+        ? listPossiblyLostAttempts(task).size()
+        : 0;
   }
 
   long countUnexplainedReruns(String task) {
@@ -112,6 +138,7 @@ final class RerunCauses {
         : Math.max(
             0,
             rerunCount
+                - countReplaysOnCycle(task)
                 - findUpstreamTasks(task).stream()
                     .mapToLong(
                         upstream ->

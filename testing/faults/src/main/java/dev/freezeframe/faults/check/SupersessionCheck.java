@@ -1,6 +1,7 @@
 package dev.freezeframe.faults.check;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
@@ -56,9 +57,12 @@ final class SupersessionCheck extends RunCheck {
   }
 
   private void checkRestart(CommandReply restart) {
-    Set<Attempt> superseded = computeSuperseded(restart);
+    Set<Attempt> suspendedReceivers = findSuspendedReceivers(restart);
+    suspendedReceivers.forEach(receiver -> checkSuspension(receiver, restart));
+    Set<Attempt> superseded = computeSuperseded(restart, suspendedReceivers);
     long acknowledgedMs = restart.time().endMs();
     Stream.concat(superseded.stream(), restart.superseded().stream())
+        .filter(attempt -> !suspendedReceivers.contains(attempt))
         .flatMap(attempt -> run.findExecution(attempt).stream())
         .forEach(
             execution ->
@@ -91,7 +95,7 @@ final class SupersessionCheck extends RunCheck {
       }
     }
     for (Attempt attempt : restorable) {
-      for (Attempt consumer : consumersByAttempt.getOrDefault(attempt, Set.of())) {
+      for (Attempt consumer : listConsumers(attempt, suspendedReceivers)) {
         Interval lifetime = run.findExecution(consumer).orElseThrow().getLifetime();
         long latestStartMs = lifetime.startMs() + run.getClockToleranceMs();
         // A consumer that a later restart supersedes may still start until that is acknowledged.
@@ -158,7 +162,7 @@ final class SupersessionCheck extends RunCheck {
    * Returns the attempts that can never be visible again. Every attempt and every version of a
    * source has different contents, so this includes each stale attempt that has read from one.
    */
-  private Set<Attempt> computeSuperseded(CommandReply restart) {
+  private Set<Attempt> computeSuperseded(CommandReply restart, Set<Attempt> suspendedReceivers) {
     List<Attempt> roots = new ArrayList<>(restart.superseded());
     roots.removeIf(attempt -> restart.staleTasks().contains(attempt.task()));
     long firstRequestMs = run.findFirstRequestMs(restart.command());
@@ -175,8 +179,55 @@ final class SupersessionCheck extends RunCheck {
                       && origin.number() < restart.epoch())
           .forEach(roots::add);
     }
-    return Graphs.findReachable(
-        roots, attempt -> consumersByAttempt.getOrDefault(attempt, Set.of()));
+    return Graphs.findReachable(roots, attempt -> listConsumers(attempt, suspendedReceivers));
+  }
+
+  private List<Attempt> listConsumers(Attempt attempt, Set<Attempt> excluded) {
+    return consumersByAttempt.getOrDefault(attempt, Set.of()).stream()
+        .filter(consumer -> !excluded.contains(consumer))
+        .toList();
+  }
+
+  /** Returns the receivers that may continue, because the restarted task repeats its messages. */
+  private Set<Attempt> findSuspendedReceivers(CommandReply restart) {
+    String sender = restart.command().task();
+    if (!TaskSpec.isRepeatable(sender)) {
+      return Set.of();
+    }
+    Set<String> receivers =
+        Graphs.findReachable(
+            run.getTask(sender).receivers(), task -> run.getTask(task).receivers());
+    return restart.superseded().stream()
+        .filter(attempt -> restart.staleTasks().contains(attempt.task()))
+        .filter(attempt -> receivers.contains(attempt.task()))
+        .collect(toSet());
+  }
+
+  /** A receiver of the restarted task stays stopped at least until the replay has started. */
+  private void checkSuspension(Attempt receiver, CommandReply restart) {
+    String sender = restart.command().task();
+    long replayStartMs =
+        restart.superseded().stream()
+            .filter(attempt -> attempt.task().equals(sender))
+            .mapToLong(run::findReplacementMs)
+            .min()
+            .orElse(0);
+    long startMs = restart.time().endMs() + run.getClockToleranceMs();
+    long endMs = replayStartMs - 2 * run.getClockToleranceMs();
+    expectThat(
+        run.findExecution(receiver).stream()
+            .filter(execution -> hasReceivedBefore(execution, sender, startMs))
+            .flatMap(execution -> execution.listActivities(Activity.Kind.HEARTBEAT).stream())
+            .noneMatch(beats -> beats.time().startMs() < endMs && beats.time().endMs() > startMs),
+        "%s executed after restart %d, before %s had run again",
+        receiver,
+        restart.epoch(),
+        sender);
+  }
+
+  private static boolean hasReceivedBefore(Execution execution, String sender, long timeMs) {
+    return execution.listActivities(Activity.Kind.RECEIVED, sender).stream()
+        .anyMatch(range -> range.time().startMs() < timeMs);
   }
 
   private void checkSuccession(List<Execution> executions) {

@@ -26,6 +26,18 @@ public record Stamp(Attempt attempt, long nonce) {
         new Attempt(fields[0], Integer.parseInt(fields[1])), Long.parseLong(fields[2]));
   }
 
+  /** Returns this stamp as a receiver records it. The messages of some tasks have no nonce. */
+  public Stamp toReceivedStamp() {
+    return TaskSpec.isRepeatable(attempt.task()) ? new Stamp(attempt, 0) : this;
+  }
+
+  /** Returns this stamp as it appears in payloads. */
+  public Stamp toPayloadStamp() {
+    return TaskSpec.isRepeatable(attempt.task())
+        ? new Stamp(new Attempt(attempt.task(), 0), 0)
+        : this;
+  }
+
   public String computeArtifactDigest(int outputBytes) {
     return computeDigest(generateArtifact(outputBytes));
   }

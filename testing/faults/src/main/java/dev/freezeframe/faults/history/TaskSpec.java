@@ -25,6 +25,13 @@ public record TaskSpec(
    */
   public static final String SOURCE = "source-file";
 
+  /** Begins the name of a task that sends the same messages in each attempt. */
+  public static final String REPEATABLE = "repeatable";
+
+  public static boolean isRepeatable(String task) {
+    return task.startsWith(REPEATABLE);
+  }
+
   public static boolean isSource(String producer) {
     return producer.startsWith(SOURCE);
   }

@@ -68,6 +68,27 @@ public final class Workloads {
   }
 
   /**
+   * Returns a ring of long-lived tasks that also send to a report, and a link of the report. With
+   * {@code hasStampedSender}, one member's messages differ between its attempts.
+   */
+  public static List<TaskSpec> createRepeatableRing(boolean hasStampedSender, Random random) {
+    List<String> ring = new ArrayList<>(createNames(TaskSpec.REPEATABLE, RING_SIZE / 2));
+    if (hasStampedSender) {
+      ring.add("stamped");
+    }
+    String source = TaskSpec.REPEATABLE + "-source";
+    List<TaskSpec> tasks = new ArrayList<>();
+    tasks.add(createBuildTask(source, List.of(), List.of(ring.getFirst()), 120, random));
+    for (int index = 0; index < ring.size(); index++) {
+      List<String> receivers = List.of(ring.get((index + 1) % ring.size()), "report");
+      tasks.add(createBuildTask(ring.get(index), List.of(), receivers, 120, random));
+    }
+    tasks.add(createBuildTask("report", List.of(), List.of(), 40, random));
+    tasks.add(createBuildTask("link-0", List.of("report"), List.of(), 20, random));
+    return tasks;
+  }
+
+  /**
    * Returns groups of a generator, three compiles that read its output and some of the headers, an
    * archive and a link. Each link also reads the first group's archive, and some read a header.
    */

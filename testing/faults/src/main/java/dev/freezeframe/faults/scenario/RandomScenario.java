@@ -64,6 +64,10 @@ final class RandomScenario extends Scenario {
       Random random = createRandom();
       jobs.add(repeatDuringFaults(() -> restartFrozenBuild(kind, random)));
     }
+    for (int client = 0; client < options.replayClientCount; client++) {
+      Random random = createRandom();
+      jobs.add(repeatDuringFaults(() -> debugRepeatableRing(random)));
+    }
     jobs.add(this::applyRandomFaults);
     runConcurrently(jobs);
     retainedRun.recordCollection();
@@ -110,6 +114,18 @@ final class RandomScenario extends Scenario {
           }
         };
     runConcurrently(List.of(debugRun, monitor::pollTasks));
+    run.completeRun();
+  }
+
+  private void debugRepeatableRing(Random random) throws IOException, InterruptedException {
+    RecordedRun run =
+        driver.submitRun(Workloads.createRepeatableRing(random.nextInt(3) == 0, random));
+    // Most restarts rerun the whole ring, which leaves little time for a replay.
+    if (random.nextInt(3) == 0) {
+      debugUntilFinished(run, random);
+    } else {
+      run.resumeUntilFinished();
+    }
     run.completeRun();
   }
 

@@ -68,6 +68,11 @@ public final class ScenarioOptions {
   int frozenRestartClientCount = 0;
 
   @Option(
+      names = "--replay-clients",
+      description = "random: the number of further runs, whose senders repeat their messages.")
+  int replayClientCount = 0;
+
+  @Option(
       names = "--long-pause-ms",
       description = "random, f2: the length of a further pause in one of three builds.")
   long longPauseMs = 0;

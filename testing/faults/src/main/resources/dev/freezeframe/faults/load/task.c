@@ -197,16 +197,20 @@ static void write_outputs(long size_bytes) {
   write_artifact(path, size_bytes);
 }
 
+/* The messages of such a task are the same in each attempt, and have attempt and nonce 0. */
+static bool is_repeatable(const char *task) { return strstr(task, "repeatable") == task; }
+
 /* Records before the call, so that the record covers every message that may have been sent. */
 static void send_messages(struct activity *receiver, int message_count, int size_bytes) {
   int64_t now_ms = record_heartbeat();
+  struct stamp origin = is_repeatable(self.task) ? (struct stamp){0} : self;
   begin_request(FRAME_SEND);
   put_string(receiver->peer.task);
   put_integer(message_count, 4);
   while (message_count-- > 0) {
     char text[MESSAGE_BYTES], payload[BURST_MESSAGE_BYTES + 1];
     record_activity(receiver, receiver->last_number + 1, now_ms);
-    snprintf(text, sizeof text, "%s.%u.%u %" PRId64 " %s", self.task, self.attempt, self.nonce,
+    snprintf(text, sizeof text, "%s.%u.%u %" PRId64 " %s", self.task, origin.attempt, origin.nonce,
              receiver->last_number, receiver->peer.task);
     snprintf(payload, sizeof payload, "%-*s", size_bytes, text);
     put_string(payload);
@@ -233,11 +237,12 @@ static void take_message(int64_t now_ms) {
   struct stamp stamp = {.task = "-"};
   if (sscanf(payload, "%31[a-z0-9-].%u.%u %" SCNd64 " %31s", stamp.task, &stamp.attempt,
              &stamp.nonce, &stamped_sequence, receiver) != 5 ||
-      strcmp(stamp.task, sender) != 0 || stamp.attempt != sender_attempt ||
+      strcmp(stamp.task, sender) != 0 || stamp.attempt != (is_repeatable(sender) ? 0 : sender_attempt) ||
       stamped_sequence != sequence || strcmp(receiver, self.task) != 0) {
     record_once("CORRUPT_MESSAGE", stamp);
     return;
   }
+  stamp.attempt = sender_attempt;
   record_activity(find_sender(&stamp), sequence, now_ms);
   is_released |= strstr(sender, "release") == sender;
 }
