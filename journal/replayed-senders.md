@@ -1,0 +1,71 @@
+# Replayed senders
+
+## Problem
+
+A sender that ran again superseded its receivers, and they theirs. Killing one worker of a channel graph reran 1,201 of 1,202 tasks, although
+most senders would have sent the same messages again.
+
+## Options
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Who compares? | The receiver reads the new log from its start | Not built. A finished receiver has no worker, so it needs a second mechanism, and each prefix crosses the network again. |
+| | The sender's worker, against checksums in the replicated state | Chosen. One mechanism, and the replay knows when it has caught up. It starts only once all live receivers have reported. |
+| Which checksum? | One of the whole prefix | Finds a difference in the first message only at the last. |
+| | One after 1, 2, 4, ... messages | Chosen. CRC-32C with CRC-32, because it is computed under the worker's channel lock. |
+| Where does the order of deliveries survive? | In the copy of the messages, every 200 ms | Not built. The end would be missing in every busy graph. |
+| | With the messages, at their receivers | Not built. Each receiver keeps all of it, and of two neighbors that die together the first has none. |
+| | On a peer, acknowledged before each send | Not built. It adds a round trip to each hop, and makes messages depend on a third worker. |
+| | On a peer, sent just ahead of the messages | Chosen. A lost end is noticed, and costs the reruns that every loss used to cost. |
+| What does a difference supersede? | Only the receiver of that channel | Built first, and dropped on reflection. Two channels that differ are reported one after the other, so a task downstream of both could run twice. |
+| | All receivers that still await the replay | Chosen. A task that also sends timings to a monitor therefore loses its other receivers, unless their prefixes came first. |
+
+Equal messages are not enough on a cycle. The answers to a replay's old messages are already in its inputs, so a replay that polls gets an answer before it has sent the
+request. Its messages can still be equal, while its output describes an execution that cannot happen. So the history also records the sends, and a
+delivery waits for them. The simulator checks that the final attempts of each run have a causal order.
+
+A restart promises that nothing of the old attempt is visible once it is acknowledged. So it suspends what a loss would leave running. It gives a
+sender on a cycle no replay: that would be fed answers to the old attempt, and the checksums show only later whether its own requests were the same.
+Checksums in the history's send events would lift that.
+
+## What failed
+
+| Attempt | Failure |
+| --- | --- |
+| Replaying a disturbed sender | The replay holds its receivers, which disturbs the next member of the cycle. Two scripted cycles ran once more each. It gets no replay now. |
+| Bounding the waits by the predecessor's recorded duration | A wall clock that steps at a failover made that 13 days. The bounds now come from the receivers' own measured times. |
+| The position of a rerun by the run's running time | It stands still while a new leader's wall clock is behind, and 1 of 600 simulated cycles hung. The run's clock now adds what it has measured. |
+| Counting every wait of a replay toward its limit | Under faults at a load of 245, a replay reached that limit, presumably in an outage. Only waits that the run's clock counts add up now. |
+| Waiting for the next delivery's credit | The buffers of the other channels kept all of it, so a message of 300 kB never arrived. |
+| Abandoning a replay in its own step | On a cycle that superseded the stepping attempt, in 1 of 1,500 seeds. It now waits for the resume. |
+
+## Results
+
+1,200 C tasks on 8 workers of one machine, with a load of about 300. Each sends to two others, and its messages depend on the order of its two inputs. One worker is killed
+after about 15 of 40 rounds. One run each.
+
+| | The previous release | With replays |
+| --- | --- | --- |
+| Tasks on the killed worker | 150 | 150 |
+| Tasks that ran again | 1,200 | 150 |
+| From the kill to the success, including 15 s until the fence | 39 s | 37 s |
+
+The wall time is the same, because these tasks advance in lockstep and the replay takes as long as the original. The gain is the work of the others.
+
+| Simulated | Result |
+| --- | --- |
+| Random deterministic graphs with cycles and fan-in, and one crashed worker | In 600 seeds only its own tasks run again, once each |
+| Deterministic, polling and differing senders under random faults and commands | 1,499 of 1,500 seeds passed, with 1,803 repeated prefixes and 62 suspended receivers that continued. The other is the step above. |
+
+| Old test | Now |
+| --- | --- |
+| `endOfStreamCountsAsConsumption` restarted a sender that closes its channel at once, which now disturbs nobody | The second attempt sends a message instead, and the receiver has to run again |
+| `InjectedDefectTest` found messages without an epoch in one of its first 200 seeds, which the new frames have changed | Each seed also runs a replay scenario, which has far more messages |
+| The fault checker allowed one rerun for each loss | One more for the lost task itself if it is on a cycle. A finished receiver of the lost attempt may also be superseded after the replay has started. |
+
+## Costs
+
+- A task with a history sends one more frame for each frame of messages. The message rates have not been measured since.
+- Each delivered message is checksummed.
+- A sender that differs runs until that shows, and on a cycle it then runs a third time.
+- The timeouts of the tasks downstream stand still for as long as the lost attempt had run, unless the replay ends earlier.
