@@ -159,6 +159,13 @@ public final class Tables {
             InspectionText.formatConsistency(
                 list.epoch(), list.complete(), list.live(), list.unavailable()));
     lines.addAll(table.formatLines());
+    long replayCount =
+        list.channels().stream().filter(channel -> channel.unrepeated() != null).count();
+    if (replayCount > 0) {
+      lines.add(
+          "Channels that await a replay: %d. SENT includes what their senders have yet to repeat."
+              .formatted(replayCount));
+    }
     return lines;
   }
 

@@ -52,10 +52,11 @@ public record CoreDump(Details details, Cut cut) {
       @Nullable Long sent,
       @Nullable Long received,
       @Nullable Long inFlight,
+      @Nullable Long unrepeated,
       List<MessageInfo> messages) {
     public ChannelInfo toInfo() {
       return new ChannelInfo(
-          sender, senderAttempt, receiver, receiverAttempt, sent, received, inFlight);
+          sender, senderAttempt, receiver, receiverAttempt, sent, received, inFlight, unrepeated);
     }
   }
 }

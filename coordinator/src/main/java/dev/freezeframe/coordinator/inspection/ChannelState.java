@@ -10,7 +10,8 @@ record ChannelState(
     int senderAttempt,
     int receiver,
     Optional<Long> sentCount,
-    Optional<Long> receivedCount) {
+    Optional<Long> receivedCount,
+    Optional<Long> unrepeatedCount) {
   /** Live counters are read at different instants, so their difference can be negative. */
   Optional<Long> getInFlightCount() {
     return sentCount.flatMap(sent -> receivedCount.map(received -> Math.max(0, sent - received)));
@@ -41,6 +42,7 @@ record ChannelState(
         cut.getAttempt(receiver).getNumber(),
         sentCount.orElse(null),
         receivedCount.orElse(null),
-        getInFlightCount().orElse(null));
+        getInFlightCount().orElse(null),
+        unrepeatedCount.orElse(null));
   }
 }

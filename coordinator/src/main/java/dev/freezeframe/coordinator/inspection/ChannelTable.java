@@ -54,20 +54,31 @@ final class ChannelTable {
           inbound.getSenderAttempt(),
           receiver,
           Optional.empty(),
-          Optional.of(inbound.getReceivedCount()));
+          Optional.of(inbound.getReceivedCount()),
+          Optional.empty());
     }
     Optional<Long> sentCount =
         findCounters(sender).map(counters -> counters.sentByReceiver().getOrDefault(receiver, 0L));
     Optional<Long> receivedCount =
         findCounters(receiver)
             .map(counters -> counters.receivedBySender().getOrDefault(sender, 0L));
-    if (cut.getAttempt(receiver).getAwaitedReplaysList().stream()
-        .anyMatch(awaited -> awaited.getSender() == sender)) {
-      // The channel holds only what the receiver has consumed, until the replay has repeated that.
-      sentCount = receivedCount;
-    }
+    // What the receiver has consumed counts as sent, although the replay may have yet to send it.
+    Optional<Long> unrepeatedCount =
+        sentCount
+            .filter(_ -> awaitsReplay(receiver, sender))
+            .flatMap(sent -> receivedCount.map(received -> Math.max(0, received - sent)));
     return new ChannelState(
-        sender, cut.getAttempt(sender).getNumber(), receiver, sentCount, receivedCount);
+        sender,
+        cut.getAttempt(sender).getNumber(),
+        receiver,
+        sentCount.map(sent -> sent + unrepeatedCount.orElse(0L)),
+        receivedCount,
+        unrepeatedCount);
+  }
+
+  private boolean awaitsReplay(int receiver, int sender) {
+    return cut.getAttempt(receiver).getAwaitedReplaysList().stream()
+        .anyMatch(awaited -> awaited.getSender() == sender);
   }
 
   /** Returns what {@code receiver} has received from an attempt that the run's end has stopped. */

@@ -301,8 +301,8 @@ class InspectorTest {
         .containsExactly(new UnavailablePart("task-1", 1, "worker-1", "not_at_safepoint"));
     assertThat(list.channels())
         .containsExactly(
-            new ChannelInfo("task-0", 1, "task-1", 1, 5L, null, null),
-            new ChannelInfo("task-1", 1, "task-2", 1, null, 3L, null));
+            new ChannelInfo("task-0", 1, "task-1", 1, 5L, null, null, null),
+            new ChannelInfo("task-1", 1, "task-2", 1, null, 3L, null, null));
     assertThat(inspector.inspectTask(RUN, "task-1"))
         .returns(true, TaskInspection::live)
         .returns(TaskStatus.RUNNING, TaskInspection::state);

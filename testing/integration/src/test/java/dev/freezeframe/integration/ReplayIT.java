@@ -131,9 +131,9 @@ class ReplayIT {
     run.waitUntilFrozen();
     assertThat(run.getTask("receiver").path("waiting_on").asText()).isEqualTo("revalidation");
     JsonNode channel = run.runJson("channels").at("/channels/0");
-    assertThat(List.of("sender_attempt", "sent", "received", "in_flight"))
+    assertThat(List.of("sender_attempt", "sent", "received", "in_flight", "unrepeated"))
         .map(key -> channel.path(key).asInt())
-        .containsExactly(2, 1, 1, 0);
+        .containsExactly(2, 1, 1, 0, 1);
     run.resumeThroughApi();
     run.waitUntilSucceeded();
     int attempt = replayedPayload.equals("first") ? 1 : 2;
