@@ -15,6 +15,7 @@ class RandomFaultsIT {
             "--coordinators=5",
             "--workers=4",
             "--lease-ms=5000",
+            "--replay-clients=1",
             "--disk-mib=256");
 
     assertThat(figures.get("restarts acknowledged")).isPositive();

@@ -73,11 +73,20 @@ final class CutCheck extends RunCheck {
           "cut %d has %s",
           cut.epoch(),
           channel);
+      long unrepeated = Objects.requireNonNullElse(channel.unrepeated(), 0L);
+      expectThat(
+          unrepeated == 0
+              || (unrepeated > 0 && sent == received && !hasReceivedFromCurrentAttempt(channel)),
+          "cut %d has %s, whose receiver awaits no such messages",
+          cut.epoch(),
+          channel);
       if (stoppedIntervals.isPresent()) {
-        Interval senderStopped = stoppedIntervals.get().apply(channel.sender());
-        if (!(sent == received && hasReceivedOnlyFromEarlierAttempts(channel))) {
-          checkCounter(cut.epoch(), channel, Activity.Kind.SENT, sent, senderStopped);
-        }
+        checkCounter(
+            cut.epoch(),
+            channel,
+            Activity.Kind.SENT,
+            sent - unrepeated,
+            stoppedIntervals.get().apply(channel.sender()));
         checkCounter(
             cut.epoch(),
             channel,
@@ -88,17 +97,13 @@ final class CutCheck extends RunCheck {
     }
   }
 
-  /** Until a replay has repeated those messages, the cut shows only them as sent. */
-  private boolean hasReceivedOnlyFromEarlierAttempts(ChannelInfo channel) {
-    List<Activity> ranges =
-        run.findExecution(new Attempt(channel.receiver(), channel.receiverAttempt())).stream()
-            .flatMap(
-                execution ->
-                    execution.listActivities(Activity.Kind.RECEIVED, channel.sender()).stream())
-            .filter(range -> range.firstNumber() <= requireNonNull(channel.received()))
-            .toList();
-    return !ranges.isEmpty()
-        && ranges.getLast().peer().attempt().number() < channel.senderAttempt();
+  private boolean hasReceivedFromCurrentAttempt(ChannelInfo channel) {
+    return run.findExecution(new Attempt(channel.receiver(), channel.receiverAttempt())).stream()
+        .flatMap(
+            execution ->
+                execution.listActivities(Activity.Kind.RECEIVED, channel.sender()).stream())
+        .filter(range -> range.firstNumber() <= requireNonNull(channel.received()))
+        .anyMatch(range -> range.peer().attempt().number() >= channel.senderAttempt());
   }
 
   /** A cooperative task's count is exact. A preemptive task may be stopped inside one call. */

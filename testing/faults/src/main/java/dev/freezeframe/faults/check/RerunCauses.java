@@ -13,10 +13,12 @@ import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.history.TaskSpec;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,16 +110,19 @@ final class RerunCauses {
   }
 
   /**
-   * Returns the receivers of {@code lost} that precede or equal {@code saved}, and were replaced
-   * without a restart. That happens only once the replay of {@code lost} has differed.
+   * Returns the receivers of {@code lost} that precede or equal {@code saved}, got nothing from its
+   * replay, and were replaced without a restart. That happens only once the replay of {@code lost}
+   * has differed.
    */
   private Stream<Attempt> listReplacedReceivers(Attempt lost, Attempt saved) {
     Set<String> upstreamTasks = findUpstreamTasks(saved.task());
     return run.listExecutions().stream()
         .filter(
             execution ->
-                execution.listActivities(Activity.Kind.RECEIVED).stream()
-                    .anyMatch(range -> range.peer().attempt().equals(lost)))
+                execution.listActivities(Activity.Kind.RECEIVED, lost.task()).stream()
+                    .map(range -> range.peer().attempt())
+                    .max(Comparator.comparingInt(Attempt::number))
+                    .equals(Optional.of(lost)))
         .map(Execution::getAttempt)
         .filter(attempt -> upstreamTasks.contains(attempt.task()))
         .filter(attempt -> attempt.number() <= run.countReruns(attempt.task()))

@@ -58,7 +58,7 @@ final class SupersessionCheck extends RunCheck {
 
   private void checkRestart(CommandReply restart) {
     Set<Attempt> suspendedReceivers = findSuspendedReceivers(restart);
-    suspendedReceivers.forEach(receiver -> checkSuspension(receiver, restart));
+    checkSuspension(suspendedReceivers, restart);
     Set<Attempt> superseded = computeSuperseded(restart, suspendedReceivers);
     long acknowledgedMs = restart.time().endMs();
     Stream.concat(superseded.stream(), restart.superseded().stream())
@@ -203,8 +203,8 @@ final class SupersessionCheck extends RunCheck {
         .collect(toSet());
   }
 
-  /** A receiver of the restarted task stays stopped at least until the replay has started. */
-  private void checkSuspension(Attempt receiver, CommandReply restart) {
+  /** If one of the {@code receivers} awaits the replay, all stay stopped until that has started. */
+  private void checkSuspension(Set<Attempt> receivers, CommandReply restart) {
     String sender = restart.command().task();
     long replayStartMs =
         restart.superseded().stream()
@@ -214,15 +214,21 @@ final class SupersessionCheck extends RunCheck {
             .orElse(0);
     long startMs = restart.time().endMs() + run.getClockToleranceMs();
     long endMs = replayStartMs - 2 * run.getClockToleranceMs();
-    expectThat(
-        run.findExecution(receiver).stream()
-            .filter(execution -> hasReceivedBefore(execution, sender, startMs))
-            .flatMap(execution -> execution.listActivities(Activity.Kind.HEARTBEAT).stream())
-            .noneMatch(beats -> beats.time().startMs() < endMs && beats.time().endMs() > startMs),
-        "%s executed after restart %d, before %s had run again",
-        receiver,
-        restart.epoch(),
-        sender);
+    List<Execution> executions =
+        receivers.stream().flatMap(receiver -> run.findExecution(receiver).stream()).toList();
+    if (executions.stream().noneMatch(execution -> hasReceivedBefore(execution, sender, startMs))) {
+      return;
+    }
+    for (Execution execution : executions) {
+      expectThat(
+          execution.listActivities(Activity.Kind.HEARTBEAT).stream()
+              .noneMatch(beats -> beats.time().startMs() < endMs && beats.time().endMs() > startMs),
+          "%s executed after restart %d, before %s had run again",
+          execution.getAttempt(),
+          restart.epoch(),
+          sender);
+    }
+    report.addCount("receivers suspended for a replay", executions.size());
   }
 
   private static boolean hasReceivedBefore(Execution execution, String sender, long timeMs) {

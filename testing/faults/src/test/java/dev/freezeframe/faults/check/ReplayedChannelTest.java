@@ -83,8 +83,25 @@ class ReplayedChannelTest extends SampleHistoryFixture {
   void detectsCutThatHidesMessagesBeyondThePrefix() throws IOException {
     putLossOf(REPEATABLE);
     history.putStatus("frozen again", 5100, 3, RunState.FROZEN);
-    putCut(3, new ChannelInfo(REPEATABLE, 2, "sink", 1, 4L, 4L, 0L));
+    putCut(3, new ChannelInfo(REPEATABLE, 2, "sink", 1, 3L, 3L, 0L, 0L));
     expectViolation(P2_CONSISTENT_CUT, "repeatable#2 had SENT 8 to 8");
+  }
+
+  @Test
+  void detectsCutThatAwaitsMessagesOfTheCurrentAttempt() throws IOException {
+    putLossOf(REPEATABLE);
+    putCut(3, new ChannelInfo(REPEATABLE, 2, "sink", 1, 8L, 8L, 0L, 2L));
+    expectViolation(P2_CONSISTENT_CUT, "awaits no such messages");
+  }
+
+  @Test
+  void detectsRerunOfAFinishedSinkThatTheReplayHadContinued() throws IOException {
+    putLossOf(REPEATABLE);
+    history.putListing(4200, "sink.1.21");
+    history.records.put(
+        "sink.2.22", "HEARTBEAT -.0.0 1 9 4800 4900\nRECEIVED repeatable.2.0 1 8 4800 4900\n");
+    putCompletion(List.of(), REPEATABLE + ".2.12", "sink.2.22");
+    expectViolation(P5_DURABLE_ARTIFACTS, "the saved artifact of sink#1 was lost");
   }
 
   @Test
@@ -116,7 +133,7 @@ class ReplayedChannelTest extends SampleHistoryFixture {
     history.events.put("submission", new Submission(RUN, createInterval(0), 50, false, tasks));
     history.putCommand("pause", 900, CommandKind.PAUSE, 0, Outcome.ACKNOWLEDGED, 1);
     history.putStatus("frozen", 900, 1, RunState.FROZEN);
-    putCut(1, new ChannelInfo(sender, 1, "sink", 1, 5L, 3L, 2L));
+    putCut(1, new ChannelInfo(sender, 1, "sink", 1, 5L, 3L, 2L, null));
     history.putCommand("resume", 2000, CommandKind.RESUME, 1, Outcome.ACKNOWLEDGED, 2);
     history.events.put("outage", new Outage("machine-1", new Interval(2100, 2900)));
     history.records.put(

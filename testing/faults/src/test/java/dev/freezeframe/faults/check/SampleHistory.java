@@ -266,7 +266,7 @@ final class SampleHistory {
   }
 
   private static ChannelInfo createChannel(long sent, long received) {
-    return new ChannelInfo("source", 1, "sink", 1, sent, received, sent - received);
+    return new ChannelInfo("source", 1, "sink", 1, sent, received, sent - received, null);
   }
 
   List<Artifact> createArtifacts(String... stamps) {
