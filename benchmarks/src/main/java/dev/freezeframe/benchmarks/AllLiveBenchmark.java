@@ -10,6 +10,7 @@ import dev.freezeframe.benchmarks.run.VerifiedRun;
 import dev.freezeframe.benchmarks.verification.HeartbeatCheck;
 import dev.freezeframe.benchmarks.workload.GeneratedTask;
 import dev.freezeframe.benchmarks.workload.LiveWorkloadGenerator;
+import dev.freezeframe.benchmarks.workload.TaskOption;
 import dev.freezeframe.benchmarks.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
@@ -87,6 +88,11 @@ final class AllLiveBenchmark extends Benchmark {
       description = "Messages kept in flight to each of the three hottest receivers.")
   private int queuedMessageCount;
 
+  @Option(
+      names = "--repeatable-messages",
+      description = "Each attempt of a task sends the same messages, so a replay succeeds.")
+  private boolean repeatsMessages;
+
   @Mixin private final ManyRuns manyRuns = new ManyRuns();
 
   @Override
@@ -135,17 +141,22 @@ final class AllLiveBenchmark extends Benchmark {
   }
 
   private Workload generateWorkload() {
-    return new LiveWorkloadGenerator(
-            options.scaleCount(FULL_TASK_COUNT),
-            options.getHeartbeatInterval(),
-            traffic,
-            messageRate,
-            zipfExponent,
-            cpuBurnerShare,
-            fileWriterShare,
-            queuedMessageCount,
-            breakpointCount > 0 ? SAFEPOINT_INTERVAL : Duration.ZERO)
-        .generateWorkload("all-live", options.seed);
+    Workload workload =
+        new LiveWorkloadGenerator(
+                options.scaleCount(FULL_TASK_COUNT),
+                options.getHeartbeatInterval(),
+                traffic,
+                messageRate,
+                zipfExponent,
+                cpuBurnerShare,
+                fileWriterShare,
+                queuedMessageCount,
+                breakpointCount > 0 ? SAFEPOINT_INTERVAL : Duration.ZERO)
+            .generateWorkload("all-live", options.seed);
+    if (repeatsMessages) {
+      workload.getLiveTasks().forEach(task -> task.setFlag(TaskOption.REPEATS_MESSAGES));
+    }
+    return workload;
   }
 
   private void measureStartPauses(BenchmarkRun run, RandomGenerator random, Figures section)

@@ -65,7 +65,7 @@ public final class GeneratedTask {
     options.put(option, value);
   }
 
-  void setFlag(TaskOption option) {
+  public void setFlag(TaskOption option) {
     setOption(option, 1);
   }
 

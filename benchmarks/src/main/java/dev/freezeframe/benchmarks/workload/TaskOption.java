@@ -14,6 +14,8 @@ public enum TaskOption {
   SEND_INTERVAL_US,
   /** The number of messages sent at the start on each periodic or echo channel. */
   INITIAL_MESSAGES,
+  /** The messages are the same in each attempt. */
+  REPEATS_MESSAGES,
   /** The maximum number of messages received per heartbeat. */
   RECEIVE_LIMIT,
   /** The mean interval between calls of the safepoint {@code trigger}. */

@@ -25,11 +25,12 @@ enum { PAYLOAD_BYTES = 100, SCRATCH_WRITE_BYTES = 65536, SCRATCH_WRITE_COUNT = 1
 struct channel {
   const char *receiver;
   bool periodic, echoes, forwards_stop, closed;
-  uint64_t sent_count, pending_count;
+  uint64_t sent_count, pending_count, random_state;
 };
 
 static int64_t task_count, heartbeat_ms, cpu_ms, output_bytes, send_interval_us, initial_messages,
-    receive_limit, safepoint_interval_ms, runs_until_stop, receives, burns_cpu, writes_file;
+    receive_limit, safepoint_interval_ms, runs_until_stop, receives, burns_cpu, writes_file,
+    repeats_messages;
 
 static const struct {
   const char *name;
@@ -42,6 +43,7 @@ static const struct {
     OPTION(receive_limit),    OPTION(safepoint_interval_ms),
     OPTION(runs_until_stop),  OPTION(receives),
     OPTION(burns_cpu),        OPTION(writes_file),
+    OPTION(repeats_messages),
 };
 
 static struct channel *channels;
@@ -53,12 +55,14 @@ static FILE *report;
 static bool stop_received;
 
 /* Two multiply-xorshift rounds over a counter: fast, and the output does not compress. */
-static uint64_t generate_random(void) {
-  uint64_t value = random_state += UINT64_C(0x9e3779b97f4a7c15);
+static uint64_t advance_random(uint64_t *state) {
+  uint64_t value = *state += UINT64_C(0x9e3779b97f4a7c15);
   value = (value ^ value >> 32) * UINT64_C(0xd6e8feb86659fd93);
   value = (value ^ value >> 32) * UINT64_C(0xd6e8feb86659fd93);
   return value ^ value >> 32;
 }
+
+static uint64_t generate_random(void) { return advance_random(&random_state); }
 
 static int parse_task_index(const char *task) {
   const char *slash = task ? strrchr(task, '/') : NULL;
@@ -193,11 +197,12 @@ static void burn_cpu(void) {
 static void put_messages(struct channel *channel) {
   uint64_t count = MIN(channel->pending_count, MAX_BATCH_SIZE);
   channel->pending_count -= count;
+  uint64_t *state = repeats_messages ? &channel->random_state : &random_state;
   put_integer(count, 4);
   while (count-- > 0) {
     put_integer(PAYLOAD_BYTES, LENGTH_BYTES);
     put_integer(++channel->sent_count, 4);
-    for (int offset = 4; offset < PAYLOAD_BYTES; offset += 8) put_integer(generate_random(), 8);
+    for (int offset = 4; offset < PAYLOAD_BYTES; offset += 8) put_integer(advance_random(state), 8);
   }
 }
 
