@@ -134,7 +134,10 @@ public final class AttemptManager {
         RemoteActionRules.discardChangedSuccess(
             run, task, WriteConflicts.keepRepeatedFailure(run.getTask(task), finished.getResult()));
     boolean hasSucceeded = result.getTermination().getCause() == Termination.Cause.SUCCESS;
-    Replays.endReplay(run, task, hasSucceeded, cluster);
+    // The successor of a lost replay takes over its receivers.
+    if (result.getTermination().getCause() != Termination.Cause.LOST) {
+      Replays.endReplay(run, task, hasSucceeded, cluster);
+    }
     if (!isDuplicate && !run.isCurrent(finished.getAttempt(), TaskState.Phase.ASSIGNED)) {
       // It is on a cycle, and may have consumed answers to messages that it has not sent.
       return;
@@ -325,7 +328,11 @@ public final class AttemptManager {
           run, List.of(task), AttemptState.SupersessionCause.RETRIED, cluster);
       return;
     }
-    applyFailurePolicy(run, task, timeMs);
+    Replays.endReplay(run, task, /* hasSucceeded= */ false, cluster);
+    // On a cycle, that may have superseded the attempt.
+    if (run.getTask(task).getPhase() == TaskState.Phase.FAILED) {
+      applyFailurePolicy(run, task, timeMs);
+    }
   }
 
   private void applyFailurePolicy(Run run, int task, long timeMs) {

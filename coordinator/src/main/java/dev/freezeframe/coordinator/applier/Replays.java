@@ -16,6 +16,7 @@ import dev.freezeframe.protocol.Explanation;
 import dev.freezeframe.protocol.PrefixRepeated;
 import dev.freezeframe.protocol.PrefixReported;
 import dev.freezeframe.protocol.TaskState;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -31,23 +32,65 @@ import java.util.stream.IntStream;
  * <p>An attempt that has consumed from an earlier attempt of a sender therefore either awaits the
  * current one, or has consumed a prefix of that one's messages.
  */
-final class Replays {
+public final class Replays {
   private Replays() {}
 
-  /** A receiver awaits only one replay of a sender, which bounds the delay that faults cause. */
-  static boolean canAwaitReplay(TaskState receiver, int sender) {
-    return receiver.getPhase() != TaskState.Phase.FAILED
-        && TaskStates.findAwaitedReplay(receiver, sender).isEmpty();
+  /**
+   * Returns the tasks whose replay is <em>awaited</em>: a receiver awaits it, or awaits a replay
+   * that it feeds. So of two neighbors that were lost together, the first repeats itself for the
+   * sake of the second.
+   */
+  public static BitSet findAwaitedTasks(Run run) {
+    BitSet tasks = new BitSet();
+    Reachability.addReachableTasks(
+        run.listTasksAwaitingReplays()
+            .flatMap(
+                receiver ->
+                    run.getTask(receiver).getCurrent().getAwaitedReplaysList().stream()
+                        .mapToInt(AwaitedReplay::getSender)),
+        task ->
+            Arrays.stream(run.getGraph().getSenders(task))
+                .filter(sender -> mayBeAwaited(run.getTask(sender))),
+        tasks);
+    return tasks;
   }
 
-  /** Marks the new attempts of {@code senders}, and lets their {@code keptReceivers} await them. */
-  static void beginReplays(Run run, BitSet senders, BitSet keptReceivers) {
+  private static boolean mayBeAwaited(TaskState state) {
+    return state.getCurrent().getFollowedAttempt() != 0
+        && state.getPhase() != TaskState.Phase.SUCCEEDED;
+  }
+
+  /**
+   * Must precede the supersession of senders that get a replay. That could make an earlier replay
+   * awaited again, although it may have stopped following its history.
+   */
+  static void releaseUnawaitedReplays(Run run, BitSet awaitedTasks) {
+    for (int task : run.listLiveReplays().toArray()) {
+      if (!awaitedTasks.get(task) && mayBeAwaited(run.getTask(task))) {
+        run.updateAttempt(task, AttemptState.Builder::clearFollowedAttempt);
+      }
+    }
+  }
+
+  /**
+   * Marks the new attempts of {@code senders}, and lets their {@code keptReceivers} await them. One
+   * of the {@code awaitedTasks} has been lost as a replay, and its successor takes over.
+   */
+  static void beginReplays(Run run, BitSet senders, BitSet keptReceivers, BitSet awaitedTasks) {
     Map<Integer, AttemptState.Builder> attemptsByReceiver = new TreeMap<>();
-    senders.stream().forEach(task -> run.updateAttempt(task, attempt -> attempt.setIsReplay(true)));
+    for (int sender : senders.stream().toArray()) {
+      AttemptState predecessor = run.getTask(sender).getEarlierList().getLast();
+      int followedNumber =
+          awaitedTasks.get(sender) ? predecessor.getFollowedAttempt() : predecessor.getNumber();
+      run.updateAttempt(
+          sender, attempt -> attempt.setIsReplay(true).setFollowedAttempt(followedNumber));
+    }
     for (int sender : senders.stream().toArray()) {
       for (int receiver : run.getGraph().getTask(sender).getReceiversList()) {
         TaskState state = run.getTask(receiver);
-        if (keptReceivers.get(receiver) && state.getPhase() != TaskState.Phase.PENDING) {
+        if (keptReceivers.get(receiver)
+            && state.getPhase() != TaskState.Phase.PENDING
+            && TaskStates.findAwaitedReplay(state, sender).isEmpty()) {
           attemptsByReceiver
               .computeIfAbsent(receiver, _ -> state.getCurrent().toBuilder())
               .addAwaitedReplays(AwaitedReplay.newBuilder().setSender(sender));
@@ -132,7 +175,7 @@ final class Replays {
    * Abandons the replay of {@code task}, if any, unless it has succeeded and repeated everything.
    */
   static void endReplay(Run run, int task, boolean hasSucceeded, ClusterState cluster) {
-    if (isReplay(run, task)
+    if (mayBeAwaited(run.getTask(task))
         && (!hasSucceeded || !listAwaitingReceivers(run, sender -> sender == task).isEmpty())) {
       abandonReplay(run, task, cluster);
     }
@@ -149,7 +192,7 @@ final class Replays {
         sender ->
             run.getGraph().getTask(sender).getReceiversList().stream()
                 .mapToInt(Integer::intValue)
-                .filter(receiver -> isReplay(run, receiver)),
+                .filter(receiver -> mayBeAwaited(run.getTask(receiver))),
         senders);
     List<Integer> receivers = listAwaitingReceivers(run, senders::get);
     Supersession.supersedeWithConsumers(
@@ -161,10 +204,6 @@ final class Replays {
                     .formatted(run.getGraph().getTaskName(task)));
     receivers.forEach(
         receiver -> run.updateAttempt(receiver, attempt -> attempt.setExplanation(explanation)));
-  }
-
-  private static boolean isReplay(Run run, int task) {
-    return run.getTask(task).getCurrent().getIsReplay();
   }
 
   private static List<Integer> listAwaitingReceivers(Run run, IntPredicate senders) {

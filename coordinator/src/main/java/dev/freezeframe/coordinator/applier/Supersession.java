@@ -15,6 +15,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.UnreapedAttempt;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -57,6 +58,11 @@ public final class Supersession {
     boolean undoesVisibleAttempt =
         plan.listAffectedTasks()
             .anyMatch(task -> run.getTask(task).getPhase() != TaskState.Phase.PENDING);
+    BitSet awaitedTasks = new BitSet();
+    if (!plan.replays.isEmpty()) {
+      awaitedTasks.or(Replays.findAwaitedTasks(run));
+      Replays.releaseUnawaitedReplays(run, awaitedTasks);
+    }
     // The timeouts of such a receiver need not allow for two executions of another task.
     plan.findWaitingReceivers().stream()
         .forEach(
@@ -79,8 +85,10 @@ public final class Supersession {
     plan.superseded.stream()
         .forEach(task -> replaceAttempt(run, task, plan.getCause(task), cluster));
     plan.revokedReplays.stream()
-        .forEach(task -> run.updateAttempt(task, AttemptState.Builder::clearIsReplay));
-    Replays.beginReplays(run, plan.replays, plan.keptReceivers);
+        .forEach(
+            task ->
+                run.updateAttempt(task, attempt -> attempt.clearIsReplay().clearFollowedAttempt()));
+    Replays.beginReplays(run, plan.replays, plan.keptReceivers, awaitedTasks);
     Suspension.continueReceivers(run);
     plan.stale.stream().forEach(task -> markStale(run, task));
     if (undoesVisibleAttempt) {

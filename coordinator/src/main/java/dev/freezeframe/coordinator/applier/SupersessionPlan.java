@@ -141,7 +141,7 @@ public final class SupersessionPlan {
 
   private void keepReceivers(int sender) {
     for (int receiver : run.getGraph().getTask(sender).getReceiversList()) {
-      if (Replays.canAwaitReplay(run.getTask(receiver), sender)) {
+      if (run.getTask(receiver).getPhase() != TaskState.Phase.FAILED) {
         keptReceivers.set(receiver);
       } else if (!superseded.get(receiver)) {
         frontier.push(new Visit(receiver, false));
@@ -167,7 +167,7 @@ public final class SupersessionPlan {
         if (superseded.get(receiver)
             || !isSuspendable.test(receiver)
             || !Suspension.canSuspendReceiver(run, receiver)
-            || !Replays.canAwaitReplay(state, sender)) {
+            || TaskStates.findAwaitedReplay(state, sender).isPresent()) {
           frontier.push(new Visit(receiver, false));
         } else if (!keptReceivers.get(receiver)) {
           keptReceivers.set(receiver);
@@ -237,6 +237,7 @@ public final class SupersessionPlan {
                     task ->
                         mayReplay
                             && TaskStates.hasStarted(run.getTask(task))
+                            && !TaskStates.isSuspended(run.getTask(task))
                             && run.getGraph().getTask(task).getReceiversCount() > 0));
     plan.suspendReceivers(tasksByReplay.getOrDefault(true, List.of()));
     for (int task : tasksByReplay.getOrDefault(false, List.of())) {

@@ -1,9 +1,9 @@
 package dev.freezeframe.coordinator.control;
 
+import dev.freezeframe.coordinator.applier.Replays;
 import dev.freezeframe.coordinator.membership.PeerRing;
 import dev.freezeframe.coordinator.membership.TopologyPlanner;
 import dev.freezeframe.coordinator.state.ClusterState;
-import dev.freezeframe.coordinator.state.Reachability;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
@@ -18,7 +18,6 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,10 +32,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /**
- * Derives from replicated state what the worker of each replay has to know.
- *
- * <p>A replay is <em>awaited</em> while a receiver awaits it, or awaits a replay that it feeds. So
- * of two neighbors that were lost together, the first repeats itself for the sake of the second.
+ * Derives from replicated state what the worker of each {@linkplain Replays replay} has to know.
  */
 final class ReplayTracker implements StateListener {
   /** An attempt that was assigned further in the future shows that the clock was set back. */
@@ -176,22 +172,16 @@ final class ReplayTracker implements StateListener {
         }
       }
     }
-    BitSet tasks = new BitSet();
-    Reachability.addReachableTasks(
-        builders.keySet().stream().mapToInt(Integer::intValue),
-        task ->
-            Arrays.stream(run.getGraph().getSenders(task))
-                .filter(sender -> isUnfinishedReplay(run.getTask(sender))),
-        tasks);
     // A replay may be slower than its predecessor, but a longer wait costs more than it can save.
     long maxWaitMs = 2 * maxElapsedMs + fenceTimeout.toMillis();
     Map<Integer, Replay> replays = new TreeMap<>();
-    for (int task : tasks.stream().toArray()) {
+    for (int task : Replays.findAwaitedTasks(run).stream().toArray()) {
       replays.put(
           task,
           builders
               .getOrDefault(task, createReplay(run, task))
               .setIsAwaited(true)
+              .setFollowedAttempt(run.getTask(task).getCurrent().getFollowedAttempt())
               .addAllHistoryHolders(listHistoryHolders(run, task))
               .setIsOnCycle(isOnCycle(run, task))
               .setMaxWaitMs(maxWaitMs)
@@ -200,26 +190,26 @@ final class ReplayTracker implements StateListener {
     return replays;
   }
 
-  private static boolean isUnfinishedReplay(TaskState state) {
-    return state.getCurrent().getIsReplay() && !state.getCurrent().hasResult();
-  }
-
   private static Replay.Builder createReplay(Run run, int task) {
     return Replay.newBuilder().setPredecessorDurationMs(getPredecessorDurationMs(run, task));
   }
 
   private static long getPredecessorDurationMs(Run run, int task) {
-    AttemptState predecessor = run.getTask(task).getEarlierList().getLast();
-    return Math.max(
-        0, predecessor.getEndedAtRunningTimeMs() - predecessor.getAssignedAtRunningTimeMs());
+    return run.getTask(task).getEarlierList().stream()
+        .filter(AttemptState::hasWorker)
+        .mapToLong(old -> old.getEndedAtRunningTimeMs() - old.getAssignedAtRunningTimeMs())
+        .reduce(0, Math::max);
   }
 
   private List<WorkerAddress> listHistoryHolders(Run run, int task) {
     if (!needsHistory(run, task)) {
       return List.of();
     }
-    return cluster
-        .findWorker(WorkerId.of(run.getTask(task).getEarlierList().getLast().getWorker()))
+    TaskState state = run.getTask(task);
+    return state.getEarlierList().stream()
+        .filter(earlier -> earlier.getNumber() == state.getCurrent().getFollowedAttempt())
+        .findFirst()
+        .flatMap(followed -> cluster.findWorker(WorkerId.of(followed.getWorker())))
         .map(
             worker ->
                 getRing()

@@ -182,7 +182,6 @@ final class RunChanges {
         source.setLive(
             cluster.getRegistration(WorkerId.of(sender.getCurrent().getWorker())).getAddress());
       }
-
     } else if (sender.getPhase() != TaskState.Phase.PENDING) {
       AttemptResult result = sender.getCurrent().getResult();
       SavedChannel.Builder saved =

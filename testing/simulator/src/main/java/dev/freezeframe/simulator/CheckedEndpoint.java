@@ -9,7 +9,6 @@ import dev.freezeframe.worker.attempt.ReplayEndpoint;
 import dev.freezeframe.worker.attempt.TaskEndpoint;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Checks the epochs with which a worker drives one endpoint, and keeps the cuts that it records.
@@ -106,8 +105,8 @@ final class CheckedEndpoint implements TaskEndpoint {
   }
 
   @Override
-  public Optional<ReplayEndpoint> findReplayEndpoint() {
-    return attempt.endpoint.findReplayEndpoint();
+  public ReplayEndpoint getReplayEndpoint() {
+    return attempt.endpoint.getReplayEndpoint();
   }
 
   @Override

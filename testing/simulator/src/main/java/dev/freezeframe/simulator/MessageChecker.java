@@ -16,6 +16,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.worker.channel.endpoint.Reply;
 import dev.freezeframe.worker.channel.endpoint.Request;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Records each call of the task API when it takes effect, and checks deliveries and cuts. */
 final class MessageChecker {
@@ -146,15 +147,9 @@ final class MessageChecker {
   private void checkEndOfStream(SimulatedAttempt receiver) {
     int task = receiver.id.getTask();
     for (int senderTask : simulation.state.getGraph(receiver.id.getRun()).getSenders(task)) {
-      AttemptId current = simulation.state.getCurrentAttempt(receiver.id.getRun(), senderTask);
-      // The receiver's worker may have yet to learn of the replay.
-      AttemptId sender =
-          awaitsReplay(receiver.id, senderTask) ? ReplayChecker.getPredecessor(current) : current;
-      AttemptHistory history = simulation.checker.getHistory(sender);
+      AttemptId sender = findEndedAttempt(receiver, senderTask);
       Property.P4_EXACTLY_ONCE.check(
-          (history.succeeded || history.closedReceivers.contains(task))
-              && history.getSentMessages(task).size()
-                  == receiver.history.getReceivedCount(senderTask),
+          hasEndedFor(sender, receiver),
           () ->
               receiver
                   + " got the end of the stream before the last message of "
@@ -196,6 +191,31 @@ final class MessageChecker {
     if (receivedCount < sentCount) {
       simulation.countEvent("channels with messages in flight in a cut");
     }
+  }
+
+  /** The receiver's worker may have yet to learn of a replay, or of several that were lost. */
+  private AttemptId findEndedAttempt(SimulatedAttempt receiver, int senderTask) {
+    AttemptId current = simulation.state.getCurrentAttempt(receiver.id.getRun(), senderTask);
+    if (!awaitsReplay(receiver.id, senderTask)) {
+      return current;
+    }
+    int firstNumber = simulation.state.getTask(current).getCurrent().getFollowedAttempt();
+    List<AttemptId> candidates =
+        IntStream.range(firstNumber, current.getNumber())
+            .mapToObj(number -> current.toBuilder().setNumber(number).build())
+            .toList();
+    return candidates.stream()
+        .filter(sender -> hasEndedFor(sender, receiver))
+        .findFirst()
+        .orElse(candidates.getLast());
+  }
+
+  private boolean hasEndedFor(AttemptId sender, SimulatedAttempt receiver) {
+    AttemptHistory history = simulation.checker.getHistory(sender);
+    int task = receiver.id.getTask();
+    return (history.succeeded || history.closedReceivers.contains(task))
+        && history.getSentMessages(task).size()
+            == receiver.history.getReceivedCount(sender.getTask());
   }
 
   private boolean awaitsReplay(AttemptId receiver, int sender) {

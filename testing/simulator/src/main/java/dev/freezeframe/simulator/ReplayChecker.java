@@ -12,6 +12,7 @@ import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.RunSnapshot;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.Termination;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,10 +31,6 @@ final class ReplayChecker {
     this.simulation = simulation;
   }
 
-  static AttemptId getPredecessor(AttemptId attempt) {
-    return attempt.toBuilder().setNumber(attempt.getNumber() - 1).build();
-  }
-
   /** Returns the attempt whose abandonment or end {@code record} reports. */
   static AttemptId getReplay(LogRecord record) {
     return switch (record.getKindCase()) {
@@ -43,14 +40,26 @@ final class ReplayChecker {
     };
   }
 
-  /** The end of a run can stop the replay too, and its revival then supersedes the receiver. */
+  /**
+   * Only lost replays may lie between {@code consumed} and the current attempt. The end of a run
+   * can stop the replay too, and its revival then supersedes the receiver.
+   */
   boolean awaitsReplayOf(AttemptId receiver, AttemptId consumed) {
     TaskState sender = simulation.state.getTask(consumed);
     int replayNumber =
         sender.getCurrent().getNumber() - (TransitionChecker.isStoppedByEndOfRun(sender) ? 1 : 0);
-    return consumed.getNumber() == replayNumber - 1
+    return consumed.getNumber() < replayNumber
+        && sender.getEarlierList().stream()
+            .filter(attempt -> attempt.getNumber() > consumed.getNumber())
+            .filter(attempt -> attempt.getNumber() < replayNumber)
+            .allMatch(attempt -> attempt.getIsReplay() && wasLost(attempt))
         && TaskStates.findAwaitedReplay(simulation.state.getTask(receiver), consumed.getTask())
             .isPresent();
+  }
+
+  private static boolean wasLost(AttemptState attempt) {
+    return attempt.getSupersessionCause() == AttemptState.SupersessionCause.WORKER_LOST
+        || attempt.getResult().getTermination().getCause() == Termination.Cause.LOST;
   }
 
   void checkRecord(LogRecord record, RunSnapshot before, RunSnapshot after) {
@@ -113,10 +122,17 @@ final class ReplayChecker {
             "%s goes on, although %s has not repeated what it had consumed"
                 .formatted(Identifiers.toBundleId(receiver), Identifiers.toBundleId(replay)));
     Set<AttemptId> consumed = simulation.checker.getHistory(receiver).consumedAttempts;
-    if (consumed.remove(getPredecessor(replay))) {
+    if (consumed.stream().anyMatch(old -> isBefore(old, replay.getNumber() - 1, sender))) {
+      simulation.countEvent("prefixes repeated after the loss of a replay");
+    }
+    if (consumed.removeIf(old -> isBefore(old, replay.getNumber(), sender))) {
       consumed.add(replay);
       simulation.countEvent("prefixes repeated");
     }
+  }
+
+  private static boolean isBefore(AttemptId attempt, int number, int task) {
+    return attempt.getTask() == task && attempt.getNumber() < number;
   }
 
   private boolean hasRepeated(AttemptId replay, AttemptId receiver) {

@@ -7,8 +7,12 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.receiveWithin;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.protocol.AttemptState;
+import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.EpochCommand;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
@@ -36,11 +40,12 @@ final class ReplayTest {
     return IntStream.rangeClosed(1, Integer.getInteger("freezeframe.seeds", 100));
   }
 
+  /** The second worker crashes together with the first, or while the first one's tasks replay. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
-  void crashOfAWorkerRerunsOnlyItsOwnTasksOfADeterministicGraph(int seed) {
+  void crashesOfUpToTwoWorkersRerunOnlyTheirOwnTasksOfADeterministicGraph(int seed) {
     var events = new EventQueue(seed);
-    int workerCount = events.drawInt(3, 5);
+    int workerCount = events.drawInt(4, 5);
     var cluster =
         new Simulation(
             events, new ClusterShape(workerCount, workerCount, 4, false), Interceptor.NONE);
@@ -48,17 +53,45 @@ final class ReplayTest {
     cluster.client.submitRun(ReplayWorkload.generateWorkload(events, true, () -> false));
     cluster.runFor(Duration.ofMillis(events.drawInt(500, 6000)));
     String run = cluster.state.getRunIds().getFirst();
-    List<TaskState> before = cluster.state.getRun(run).getTasksList();
-    String victim = events.drawElement(before).getCurrent().getWorker().getWorker();
+    Set<String> victims = new HashSet<>();
 
-    cluster.crashNode(cluster.getWorker(victim), events.drawDuration(Simulation.MAX_FAULT_MS));
+    for (int crashCount = events.drawInt(1, 2); crashCount > 0; crashCount--) {
+      TaskState task = events.drawElement(cluster.state.getRun(run).getTasksList());
+      String victim = task.getCurrent().getWorker().getWorker();
+      if (task.getCurrent().hasWorker() && victims.add(victim)) {
+        cluster.crashNode(cluster.getWorker(victim), events.drawDuration(Simulation.MAX_FAULT_MS));
+      }
+      cluster.runFor(Duration.ofMillis(events.drawBoolean(0.3) ? 0 : events.drawInt(0, 6000)));
+    }
 
     cluster.runFor(Duration.ofMillis(Simulation.MAX_FAULT_MS + 3000));
     new ProgressCheck(cluster).requireCompletion();
     assertThat(cluster.state.getRun(run).getTasksList())
         .flatMap(TaskState::getEarlierList)
-        .allMatch(attempt -> attempt.getWorker().getWorker().equals(victim))
-        .allMatch(attempt -> attempt.getNumber() == 1);
+        .allMatch(attempt -> victims.contains(attempt.getWorker().getWorker()))
+        .allMatch(
+            attempt ->
+                attempt.getSupersessionCause() == AttemptState.SupersessionCause.WORKER_LOST);
+  }
+
+  /** Each replay is lost after it has repeated only the first of the two requests. */
+  @Test
+  void receiverOnACycleOutlivesSeveralLostReplays() {
+    Instruction firstAnswer = new Instruction.ReceiveUntil(1);
+    scenario
+        .addTask(CONNECT, repeatTo(1), firstAnswer, computeFor(20), repeatTo(1), computeFor(20))
+        .addReceivers(1);
+    scenario.addTask(CONNECT, firstAnswer, repeatTo(0), DRAIN).addReceivers(0);
+    scenario.startRun();
+    simulation.runFor(Duration.ofSeconds(25));
+
+    for (int lossCount = 0; lossCount < 2; lossCount++) {
+      crashWorkerOf(0);
+      simulation.runFor(Duration.ofSeconds(12));
+      assertThat(scenario.getTask(1).getCurrent().getAwaitedReplaysList()).hasSize(1);
+    }
+
+    assertThat(scenario.finishRun()).containsExactly(3, 1);
   }
 
   @Test
@@ -70,6 +103,7 @@ final class ReplayTest {
     assertThat(exercised)
         .contains(
             "prefixes repeated",
+            "prefixes repeated after the loss of a replay",
             "suspended receivers continued",
             "suspended receivers superseded",
             "awaiting receivers superseded by REPLAY_ABANDONED",
@@ -161,25 +195,98 @@ final class ReplayTest {
   /** The answer is in the receiver's log from the start, and each poll would find it. */
   @Test
   void replayGetsNoAnswerBeforeItHasRepeatedTheRequest() {
+    crashPollingRequester(scenario);
+
+    assertThat(scenario.finishRun()).containsExactly(2, 1, 1);
+    assertThat(scenario.getAttempt(0).history.channelEvents.getFirst())
+        .isInstanceOf(AttemptHistory.Sent.class);
+  }
+
+  @Test
+  void checkerFindsAReplayThatGetsTheAnswerFirst() {
+    Interceptor reversal =
+        new Interceptor() {
+          /** Each event of this history has two bytes, and the last three are the calls. */
+          @Override
+          public ChannelData interceptChannelData(ChannelData data) {
+            ByteString events = data.getHistory().getEvents();
+            int size = events.size();
+            if (size == 0) {
+              return data;
+            }
+            ByteString reversed = events.substring(size - 4).concat(events.substring(0, size - 4));
+            return data.toBuilder()
+                .setHistory(data.getHistory().toBuilder().setEvents(reversed))
+                .build();
+          }
+        };
+    var defective = new Scenario(new ClusterShape(4, 4, 1, false), reversal);
+
+    crashPollingRequester(defective);
+
+    assertThatThrownBy(defective::finishRun).hasMessageContaining(Property.CAUSAL_ORDER.name());
+  }
+
+  /** The predecessor has sent every second for 100 s, so the total wait may be 200 s. */
+  @Test
+  void replayThatStopsSendingIsAbandonedAfterTwiceTheLongestInterval() {
     scenario
         .addTask(
-            CONNECT,
-            POLL,
-            computeFor(1),
-            POLL,
-            new Instruction.Send(1, 1, 0, Instruction.Content.NOTHING),
-            new Instruction.ReceiveUntil(1),
-            computeFor(10))
+            attempt -> {
+              List<Instruction> program = new ArrayList<>(List.of(CONNECT));
+              for (int count = attempt.getNumber() == 2 ? 3 : 110; count > 0; count--) {
+                program.addAll(List.of(repeatTo(1), computeFor(1)));
+              }
+              program.add(new Instruction.ReceiveUntil(1));
+              return program;
+            })
         .addReceivers(1);
-    scenario.addTask(CONNECT, new Instruction.ReceiveUntil(1), repeatTo(0), DRAIN).addReceivers(0);
+    scenario.addTask(CONNECT, new Instruction.ReceiveUntil(110), repeatTo(0)).addReceivers(0);
     scenario.startRun();
-    simulation.runFor(Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofSeconds(100));
 
     crashWorkerOf(0);
 
-    assertThat(scenario.finishRun()).containsExactly(2, 1);
-    assertThat(scenario.getAttempt(0).history.channelEvents.getFirst())
-        .isInstanceOf(AttemptHistory.Sent.class);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(scenario.getAttemptNumbers()).containsExactly(3, 2);
+  }
+
+  /** The fixed merger reads all of its inputs before it sends, and gets more than the old one. */
+  @Test
+  void restartedTaskOffACycleNeverWaitsForItsHistory() {
+    Instruction send = new Instruction.Send(3, 1, 0, Instruction.Content.NOTHING);
+    scenario.addTask(CONNECT, repeatTo(2)).addReceivers(2);
+    scenario.addTask(CONNECT, repeatTo(2)).addReceivers(2);
+    scenario
+        .addTask(
+            attempt ->
+                attempt.getNumber() == 1
+                    ? List.of(CONNECT, send, new Instruction.ReceiveUntil(1), send, computeFor(500))
+                    : List.of(CONNECT, DRAIN, send, send))
+        .addReceivers(3);
+    scenario.addTask(CONNECT, DRAIN);
+    scenario.startRun();
+    simulation.runFor(Duration.ofSeconds(100));
+    scenario.freezeRun();
+
+    scenario.executeCommand(Commands.createRestart(2));
+    scenario.executeCommand(Commands.createResume());
+
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.getHeader().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
+    assertThat(scenario.getAttemptNumbers()).containsExactly(1, 1, 2, 1);
+  }
+
+  /** Its replay would need the messages of a suspended task, which would wait for that replay. */
+  @Test
+  void restartOfASuspendedTaskSupersedesItsReceivers() {
+    startPipeline(repeatTo(1));
+    scenario.freezeRun();
+    scenario.executeCommand(Commands.createRestart(0));
+
+    scenario.executeCommand(Commands.createRestart(1));
+
+    assertThat(scenario.getAttemptNumbers()).containsExactly(2, 2, 2);
   }
 
   /** In a new execution of both, the peer's message comes first. */
@@ -219,19 +326,40 @@ final class ReplayTest {
 
   @Test
   void cycleRunsAgainAtOnceIfTheHistoryIsLostToo() {
+    Interceptor historyLoss =
+        new Interceptor() {
+          @Override
+          public ChannelData interceptChannelData(ChannelData data) {
+            return data.hasHistory()
+                ? data.toBuilder().setHistory(data.getHistory().toBuilder().clearEvents()).build()
+                : data;
+          }
+        };
+    var cycle = new Scenario(new ClusterShape(4, 4, 1, false), historyLoss);
+    cycle.addTask(CONNECT, repeatTo(1), computeFor(100)).addReceivers(1);
+    cycle.addTask(CONNECT, repeatTo(0), DRAIN).addReceivers(0);
+    cycle.startRun();
+    cycle.simulation.runFor(Duration.ofSeconds(50));
+
+    cycle.simulation.crashNode(cycle.getWorkerOf(0), DOWNTIME);
+
+    cycle.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cycle.getAttemptNumbers()).containsExactly(3, 2);
+  }
+
+  /** No frame has carried a message of the first replay, so none has taken its history along. */
+  @Test
+  void replayThatIsLostRightAfterItHasCaughtUpIsReplayedToo() {
     scenario.addTask(CONNECT, repeatTo(1), computeFor(100)).addReceivers(1);
     scenario.addTask(CONNECT, repeatTo(0), DRAIN).addReceivers(0);
     scenario.startRun();
-    simulation.runFor(Duration.ofSeconds(50));
-    SimulatedWorker survivor = scenario.getWorkerOf(1);
-    assertThat(scenario.getWorkerOf(0).findReachablePeer()).get().isNotEqualTo(survivor);
-
-    simulation.getWorkers().stream()
-        .filter(worker -> !worker.equals(survivor))
-        .forEach(worker -> simulation.crashNode(worker, Duration.ofSeconds(1)));
-
+    crashWorkerOf(0);
     simulation.runFor(Duration.ofSeconds(10));
-    assertThat(scenario.getAttemptNumbers()).containsExactly(3, 2);
+    assertThat(scenario.getTask(1).getCurrent().getAwaitedReplaysList()).isEmpty();
+
+    crashWorkerOf(0);
+
+    assertThat(scenario.finishRun()).containsExactly(3, 1);
   }
 
   /** It would give up after 12 s of silence, and the sender dies after 8 of its 10. */
@@ -334,6 +462,26 @@ final class ReplayTest {
     assertThat(scenario.getAttempt(0).history.getSentMessages(1)).hasSize(1);
     assertThat(scenario.getAttemptNumbers()).containsExactly(2, 1);
     assertThat(scenario.finishRun()).containsExactly(3, 2);
+  }
+
+  private static void crashPollingRequester(Scenario cycle) {
+    cycle
+        .addTask(
+            CONNECT,
+            POLL,
+            computeFor(1),
+            POLL,
+            new Instruction.Send(1, 1, 0, Instruction.Content.NOTHING),
+            new Instruction.ReceiveUntil(1),
+            repeatTo(2),
+            computeFor(10))
+        .addReceivers(1)
+        .addReceivers(2);
+    cycle.addTask(CONNECT, new Instruction.ReceiveUntil(1), repeatTo(0), DRAIN).addReceivers(0);
+    cycle.addTask(CONNECT, DRAIN);
+    cycle.startRun();
+    cycle.simulation.runFor(Duration.ofSeconds(3));
+    cycle.simulation.crashNode(cycle.getWorkerOf(0), DOWNTIME);
   }
 
   private void startPipeline(Instruction firstSend) {

@@ -265,12 +265,13 @@ public final class Attempt {
   }
 
   public void endClockRound(ClockResult round) {
-    replay.abandonIfOverdue(round);
     boolean awaitsRepeatedWork =
         (round.hasRepeatedThroughMs()
                 && round.getRepeatedThroughMs() < assignment.getStartOffsetMs())
             || replay.awaitsCatchUp(round);
-    ports.endpoint().endClockRound(awaitsRepeatedWork ? 0 : round.getMaxCreditNanos());
+    long maxCreditNanos = awaitsRepeatedWork ? 0 : round.getMaxCreditNanos();
+    replay.abandonIfOverdue(maxCreditNanos);
+    ports.endpoint().endClockRound(maxCreditNanos);
     if (stage == Stage.EXECUTING && !findRemainingTime().map(Duration::isPositive).orElse(true)) {
       reconcile();
     }

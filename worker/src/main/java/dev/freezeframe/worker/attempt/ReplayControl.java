@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class ReplayControl {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplayControl.class);
   private static final int HISTORY_TIMEOUT_TICKS = 5;
-  private static final int CATCH_UP_SLACK_TICKS = 15;
+  private static final int SLACK_TICKS = 15;
 
   private enum Stage {
     AWAITING_PREFIXES,
@@ -39,7 +39,7 @@ final class ReplayControl {
 
   private final AttemptId attempt;
   private final AttemptContext context;
-  private final Optional<ReplayEndpoint> endpoint;
+  private final ReplayEndpoint endpoint;
   private final Supplier<Duration> elapsedTime;
   private final Executor events;
   private final Map<Integer, PrefixReported> prefixesBySender = new TreeMap<>();
@@ -50,7 +50,9 @@ final class ReplayControl {
   private Replay replay;
   private Stage stage;
   private long maxWaitMs;
-  private long waitedNanos;
+  private Duration totalWait = Duration.ZERO;
+  private Optional<ReplayEndpoint.DueSend> dueSend = Optional.empty();
+  private Duration waitBeforeDueSend = Duration.ZERO;
   private long lastAwaitingNanos;
   private Duration catchUpDeadline = Duration.ZERO;
   private boolean isAbandoned;
@@ -69,13 +71,13 @@ final class ReplayControl {
     this.elapsedTime = elapsedTime;
     this.attempt = assignment.getAttempt();
     this.context = context;
-    this.endpoint = taskEndpoint.findReplayEndpoint();
+    this.endpoint = taskEndpoint.getReplayEndpoint();
     this.events = events;
     this.replay = assignment.getReplay();
     this.maxWaitMs = replay.getMaxWaitMs();
     this.stage = replay.getIsAwaited() ? Stage.AWAITING_PREFIXES : Stage.FREE;
     if (assignment.getRecordsHistory()) {
-      endpoint.ifPresent(ReplayEndpoint::recordHistory);
+      endpoint.recordHistory();
     }
   }
 
@@ -84,7 +86,7 @@ final class ReplayControl {
     maxWaitMs = Math.max(maxWaitMs, next.getMaxWaitMs());
     if (stage != Stage.FREE && !next.getIsAwaited()) {
       stage = Stage.FREE;
-      endpoint.orElseThrow().endReplay();
+      endpoint.endReplay();
     }
   }
 
@@ -98,7 +100,7 @@ final class ReplayControl {
       PrefixReported.Builder reported =
           PrefixReported.newBuilder().setReceiver(attempt).setSender(source.getSender());
       reported.setPrefix(
-          endpoint.orElseThrow().describePrefix(sender).toBuilder()
+          endpoint.describePrefix(sender).toBuilder()
               .setReceiverElapsedMs(elapsedTime.get().toMillis()));
       prefixesBySender.put(sender, reported.build());
       context.getNextReport().addPrefixes(reported);
@@ -109,12 +111,10 @@ final class ReplayControl {
   boolean tryPrepareLaunch() {
     if (stage == Stage.AWAITING_PREFIXES && !replay.getAwaitsPrefixes()) {
       stage = Stage.LOADING_HISTORY;
-      endpoint
-          .orElseThrow()
-          .prepareReplay(
-              replay,
-              context.getTickInterval().multipliedBy(HISTORY_TIMEOUT_TICKS),
-              new EndpointListener());
+      endpoint.prepareReplay(
+          replay,
+          context.getTickInterval().multipliedBy(HISTORY_TIMEOUT_TICKS),
+          new EndpointListener());
     }
     return stage == Stage.FOLLOWING || stage == Stage.FREE;
   }
@@ -131,27 +131,37 @@ final class ReplayControl {
 
   /** The attempt is ahead of that rerun by at most its own time, and waits twice as long. */
   void onUpstreamRerun() {
-    catchUpDeadline =
-        elapsedTime
-            .get()
-            .multipliedBy(3)
-            .plus(context.getTickInterval().multipliedBy(CATCH_UP_SLACK_TICKS));
+    catchUpDeadline = elapsedTime.get().multipliedBy(3).plus(getSlack());
   }
 
   /**
-   * A replay that sends less than its predecessor may wait for its receivers forever. Only waits
-   * that the run's clock has counted add up, so a fault does not end a replay.
+   * A replay that sends less than its predecessor may wait for its receivers forever. So its waits
+   * are bounded in total, and more tightly between two sends. They add up only as far as {@code
+   * maxCreditNanos} of each round permit, so a fault does not end a replay.
    */
-  void abandonIfOverdue(ClockResult round) {
+  void abandonIfOverdue(long maxCreditNanos) {
     if (stage != Stage.FOLLOWING) {
       return;
     }
-    long awaitingNanos = endpoint.orElseThrow().getAwaitingNanos();
-    waitedNanos += Math.min(awaitingNanos - lastAwaitingNanos, round.getMaxCreditNanos());
+    long awaitingNanos = endpoint.getAwaitingNanos();
+    Duration wait = Duration.ofNanos(Math.min(awaitingNanos - lastAwaitingNanos, maxCreditNanos));
     lastAwaitingNanos = awaitingNanos;
-    if (!isAbandoned && Duration.ofNanos(waitedNanos).toMillis() > maxWaitMs) {
+    totalWait = totalWait.plus(wait);
+    Optional<ReplayEndpoint.DueSend> due = endpoint.findDueSend();
+    waitBeforeDueSend =
+        due.isPresent() && due.equals(dueSend) ? waitBeforeDueSend.plus(wait) : Duration.ZERO;
+    dueSend = due;
+    if (totalWait.toMillis() > maxWaitMs) {
       abandonReplay("it has waited for messages for " + maxWaitMs + " ms");
+    } else if (due.isPresent()
+        && waitBeforeDueSend.compareTo(due.get().maxInterval().multipliedBy(2).plus(getSlack()))
+            > 0) {
+      abandonReplay("it waits for a message where the previous attempt has sent one");
     }
+  }
+
+  private Duration getSlack() {
+    return context.getTickInterval().multipliedBy(SLACK_TICKS);
   }
 
   /** Thread-safe. */
@@ -173,7 +183,7 @@ final class ReplayControl {
     if (stage != Stage.FOLLOWING || hasComparedAtSuccess) {
       return true;
     }
-    endpoint.orElseThrow().compareAtSuccess();
+    endpoint.compareAtSuccess();
     events.execute(() -> hasComparedAtSuccess = true);
     return false;
   }

@@ -6,7 +6,6 @@ import dev.freezeframe.protocol.ChannelSource;
 import dev.freezeframe.protocol.Epoch;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -125,9 +124,8 @@ public interface TaskEndpoint {
     return false;
   }
 
-  /** Is present for each endpoint that can have channels. */
-  default Optional<ReplayEndpoint> findReplayEndpoint() {
-    return Optional.empty();
+  default ReplayEndpoint getReplayEndpoint() {
+    return new ReplayEndpoint() {};
   }
 
   /** Gives each waiting receive its whole timeout again. */

@@ -55,7 +55,7 @@ public final class ChannelHub {
   public void setPeers(List<WorkerAddress> peers) {
     synchronized (context) {
       context.peers = peers;
-      context.historyUploads.chooseHolder();
+      context.historyUploads.chooseHolders();
     }
   }
 

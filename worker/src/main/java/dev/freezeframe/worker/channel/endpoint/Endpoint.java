@@ -44,7 +44,7 @@ public final class Endpoint implements TaskEndpoint {
   Endpoint(WorkerContext context, AttemptId attempt, Listener listener) {
     this.context = context;
     this.attempt = attempt;
-    var recorder = new HistoryRecorder(context.historyUploads, attempt);
+    var recorder = new HistoryRecorder(context, attempt);
     this.inbox = new Inbox(context, recorder, this::dispatchCalls);
     this.outbox =
         new Outbox(
@@ -333,8 +333,8 @@ public final class Endpoint implements TaskEndpoint {
   }
 
   @Override
-  public Optional<ReplayEndpoint> findReplayEndpoint() {
-    return Optional.of(replay);
+  public ReplayEndpoint getReplayEndpoint() {
+    return replay;
   }
 
   void handleData(ChannelData data, int recordCount) {

@@ -59,7 +59,7 @@ final class EndpointReplay implements ReplayEndpoint {
               new HistoryLoader(
                   context,
                   attempt,
-                  replay.getHistoryHoldersList(),
+                  replay,
                   timeout,
                   history -> followHistory(history, replay, listener)));
       loader.orElseThrow().sendRequests();
@@ -69,15 +69,16 @@ final class EndpointReplay implements ReplayEndpoint {
   /** Away from cycles a replay is safe without a history, and only less likely to be equal. */
   private void followHistory(ByteString history, Replay replay, Listener listener) {
     loader = Optional.empty();
-    if (!history.isEmpty() && HistoryCursor.coversPrefixes(history, replay.getPrefixesMap())) {
-      inbox.setCursor(Optional.of(new HistoryCursor(history, outbox::countSends)));
-    } else if (replay.getIsOnCycle()) {
+    if (!replay.getIsOnCycle()) {
+      inbox.setCursor(Optional.of(HistoryCursor.createOffCycle(history)));
+    } else if (HistoryCursor.coversPrefixes(history, replay.getPrefixesMap())
+        // Without any history, a predecessor that only fed other replays may have sent nothing.
+        && (!history.isEmpty() || replay.getPrefixesCount() == 0)) {
+      inbox.setCursor(Optional.of(HistoryCursor.createOnCycle(history, outbox::countSends)));
+    } else {
       // It receives nothing until the receivers that await it have been superseded.
-      inbox.setCursor(Optional.of(new HistoryCursor(ByteString.EMPTY, outbox::countSends)));
-      // Without any history, a predecessor that only fed other replays may have sent nothing.
-      if (replay.getPrefixesCount() > 0) {
-        listener.onReplayAbandoned("the history of the previous attempt is lost or incomplete");
-      }
+      inbox.setCursor(Optional.of(HistoryCursor.createOnCycle(ByteString.EMPTY, _ -> 0)));
+      listener.onReplayAbandoned("the history of the previous attempt is lost or incomplete");
     }
     listener.onReplayPrepared();
   }
@@ -101,6 +102,15 @@ final class EndpointReplay implements ReplayEndpoint {
   public long getAwaitingNanos() {
     synchronized (context) {
       return dispatcher.getAwaitingNanos();
+    }
+  }
+
+  @Override
+  public Optional<DueSend> findDueSend() {
+    synchronized (context) {
+      return inbox
+          .findMaxIntervalOfDueSend()
+          .map(interval -> new DueSend(outbox.countAllSends(), interval));
     }
   }
 

@@ -18,11 +18,14 @@ record HistoryEvent(Kind kind, int task, long count) {
     /** The close of a channel counts as one more message. */
     SENT,
     RECEIVED,
-    END_OF_STREAM
+    END_OF_STREAM,
+    /** No call: the next send came {@code count} seconds after the last, which is a new maximum. */
+    SEND_INTERVAL
   }
 
   /** By their codes. */
-  private static final List<Kind> KINDS = List.of(Kind.SENT, Kind.RECEIVED, Kind.END_OF_STREAM);
+  private static final List<Kind> KINDS =
+      List.of(Kind.SENT, Kind.RECEIVED, Kind.END_OF_STREAM, Kind.SEND_INTERVAL);
 
   byte[] encode() {
     long tag = (long) task << 2 | KINDS.indexOf(kind);

@@ -5,6 +5,7 @@ import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.ChannelPull;
 import dev.freezeframe.protocol.HistoryChunk;
+import dev.freezeframe.protocol.Replay;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.Comparator;
@@ -34,6 +35,7 @@ final class HistoryLoader {
 
   private final WorkerContext context;
   private final AttemptId replay;
+  private final AttemptId followed;
   private final Duration retryInterval;
   private final Consumer<ByteString> onLoaded;
   private final List<Download> downloads;
@@ -43,11 +45,13 @@ final class HistoryLoader {
   HistoryLoader(
       WorkerContext context,
       AttemptId replay,
-      List<WorkerAddress> holders,
+      Replay description,
       Duration timeout,
       Consumer<ByteString> onLoaded) {
     this.context = context;
     this.replay = replay;
+    this.followed = replay.toBuilder().setNumber(description.getFollowedAttempt()).build();
+    List<WorkerAddress> holders = description.getHistoryHoldersList();
     this.retryInterval = timeout.dividedBy(MAX_RETRY_COUNT);
     this.onLoaded = onLoaded;
     this.downloads =
@@ -91,10 +95,7 @@ final class HistoryLoader {
     if (!download.isDone && !isDone) {
       ChannelPull.Builder request =
           ChannelPull.newBuilder().setReceiver(replay).setSerial(download.serial);
-      request
-          .getHistoryBuilder()
-          .setAttempt(replay.toBuilder().setNumber(replay.getNumber() - 1))
-          .setOffset(download.events.size());
+      request.getHistoryBuilder().setAttempt(followed).setOffset(download.events.size());
       context.network.sendProbe(download.holder, request.build());
     }
   }

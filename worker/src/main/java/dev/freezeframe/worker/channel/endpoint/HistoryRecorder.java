@@ -3,14 +3,16 @@ package dev.freezeframe.worker.channel.endpoint;
 import com.google.protobuf.ByteString;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.HistoryChunk;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the order in which one attempt sends and receives, and uploads it to a peer ahead of the
+ * Records the order in which one attempt sends and receives, and uploads it to peers ahead of the
  * messages that it explains. No acknowledgement is awaited: if the end of a history is lost with
  * its worker, the receivers only run again.
  */
 final class HistoryRecorder {
+  private final WorkerContext context;
   private final HistoryUploads uploads;
   private final AttemptId attempt;
 
@@ -19,14 +21,18 @@ final class HistoryRecorder {
 
   private @Nullable HistoryEvent lastEvent;
   private int uploadedBytes;
+  private long lastSendNanos;
+  private long maxSendIntervalSeconds;
 
-  HistoryRecorder(HistoryUploads uploads, AttemptId attempt) {
-    this.uploads = uploads;
+  HistoryRecorder(WorkerContext context, AttemptId attempt) {
+    this.context = context;
+    this.uploads = context.historyUploads;
     this.attempt = attempt;
   }
 
   void startRecording() {
     events = new HistoryBuffer();
+    lastSendNanos = context.getNanoTime();
     uploads.addRecorder(this);
   }
 
@@ -36,6 +42,20 @@ final class HistoryRecorder {
       events = null;
       lastEvent = null;
     }
+  }
+
+  void recordSend(int receiver, long count) {
+    if (events == null) {
+      return;
+    }
+    long nowNanos = context.getNanoTime();
+    long intervalSeconds = TimeUnit.NANOSECONDS.toSeconds(nowNanos - lastSendNanos);
+    lastSendNanos = nowNanos;
+    if (intervalSeconds > maxSendIntervalSeconds) {
+      maxSendIntervalSeconds = intervalSeconds;
+      recordEvent(HistoryEvent.Kind.SEND_INTERVAL, 0, intervalSeconds);
+    }
+    recordEvent(HistoryEvent.Kind.SENT, receiver, count);
   }
 
   void recordEvent(HistoryEvent.Kind kind, int task, long count) {

@@ -5,19 +5,21 @@ import dev.freezeframe.protocol.HistoryChunk;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
-/** Connects the {@link HistoryRecorder}s of one worker to its first peer, the <em>holder</em>. */
+/** Connects the {@link HistoryRecorder}s of one worker to its first peers, the <em>holders</em>. */
 final class HistoryUploads {
   /** The history that would exceed this sum ends there. */
   private static final long MAX_TOTAL_BYTES = 16 << 20;
+
+  /** A history survives the loss of its worker together with one other. */
+  private static final int HOLDER_COUNT = 2;
 
   private final WorkerContext context;
   private final Set<HistoryRecorder> recorders = new LinkedHashSet<>();
 
   /** Empty while nothing is recorded. */
-  private Optional<WorkerAddress> holder = Optional.empty();
+  private List<WorkerAddress> holders = List.of();
 
   private long totalBytes;
 
@@ -27,13 +29,13 @@ final class HistoryUploads {
 
   void addRecorder(HistoryRecorder recorder) {
     recorders.add(recorder);
-    chooseHolder();
+    chooseHolders();
   }
 
   void removeRecorder(HistoryRecorder recorder, int byteCount) {
     recorders.remove(recorder);
     totalBytes -= byteCount;
-    chooseHolder();
+    chooseHolders();
   }
 
   boolean tryReserveBytes(int byteCount) {
@@ -43,17 +45,17 @@ final class HistoryUploads {
   }
 
   boolean isHolder(WorkerAddress worker) {
-    return holder.equals(Optional.of(worker));
+    return holders.contains(worker);
   }
 
-  void chooseHolder() {
-    Optional<WorkerAddress> previous = holder;
-    holder = recorders.isEmpty() ? Optional.empty() : context.peers.stream().findFirst();
-    if (!holder.equals(previous)) {
-      previous.ifPresent(context::releaseIfUnused);
-      // This opens the connection before the first message needs it.
+  void chooseHolders() {
+    List<WorkerAddress> previous = holders;
+    holders = context.peers.stream().limit(recorders.isEmpty() ? 0 : HOLDER_COUNT).toList();
+    previous.stream().filter(worker -> !isHolder(worker)).forEach(context::releaseIfUnused);
+    if (!previous.containsAll(holders)) {
+      // This opens the connections before the first message needs them.
       sendChunk(HistoryChunk.newBuilder());
-      holder.ifPresent(this::handleConnected);
+      List.copyOf(recorders).forEach(HistoryRecorder::repeatUpload);
     }
   }
 
@@ -65,7 +67,7 @@ final class HistoryUploads {
   }
 
   void sendChunk(HistoryChunk.Builder chunk) {
-    holder.ifPresent(
+    holders.forEach(
         worker ->
             context.network.sendPull(worker, ChannelPull.newBuilder().setHistory(chunk).build()));
   }

@@ -11,6 +11,7 @@ import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.InboundState;
 import dev.freezeframe.protocol.WorkerAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -182,7 +183,7 @@ final class Inbox {
 
   /** Returns the channel of the next message, if that has arrived. */
   private @Nullable LogPuller choosePuller() {
-    if (cursor.isEmpty()) {
+    if (!followsHistory()) {
       return readyPullers.isEmpty() ? null : readyPullers.getFirst();
     }
     Optional<LogPuller> puller =
@@ -196,12 +197,18 @@ final class Inbox {
   }
 
   boolean followsHistory() {
-    return cursor.isPresent();
+    return cursor.isPresent() && cursor.get().restrictsDeliveries();
   }
 
   /** Returns false in a replay, except where the predecessor went on to send without a message. */
   boolean mayTimeOut() {
-    return cursor.isEmpty() || findNextEvent(HistoryEvent.Kind.SENT).isPresent();
+    return !followsHistory() || findNextEvent(HistoryEvent.Kind.SENT).isPresent();
+  }
+
+  /** Returns {@link HistoryCursor#getMaxSendInterval} if the next event is a send. */
+  Optional<Duration> findMaxIntervalOfDueSend() {
+    return findNextEvent(HistoryEvent.Kind.SENT)
+        .map(_ -> cursor.orElseThrow().getMaxSendInterval());
   }
 
   private Optional<HistoryEvent> findNextEvent(HistoryEvent.Kind kind) {
@@ -243,7 +250,7 @@ final class Inbox {
         && !lastEndEpoch.isAfter(epoch)
         && readyPullers.isEmpty()
         && withheldPullers.isEmpty()
-        && (cursor.isEmpty() || findNextEvent(HistoryEvent.Kind.END_OF_STREAM).isPresent())) {
+        && (!followsHistory() || findNextEvent(HistoryEvent.Kind.END_OF_STREAM).isPresent())) {
       endConsumed = true;
       recordDelivery(HistoryEvent.Kind.END_OF_STREAM, 0);
     }
@@ -252,7 +259,9 @@ final class Inbox {
 
   private void recordDelivery(HistoryEvent.Kind kind, int sender) {
     recorder.recordEvent(kind, sender, 1);
-    cursor.ifPresent(HistoryCursor::countDelivery);
+    if (followsHistory()) {
+      cursor.orElseThrow().countDelivery();
+    }
   }
 
   boolean hasConsumedDisturbedSender() {

@@ -13,8 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The channels on which one attempt sends, and the bound on the memory of their logs. */
@@ -96,11 +96,8 @@ final class Outbox {
     for (ByteString payload : send.payloads()) {
       unspilledBytes += channel.getLog().appendMessage(epoch, payload);
     }
-    recorder.recordEvent(HistoryEvent.Kind.SENT, receiver, send.payloads().size());
-    PrefixComparison comparison = comparisonsByReceiver.get(receiver);
-    if (comparison != null) {
-      send.payloads().forEach(comparison::addMessage);
-    }
+    recorder.recordSend(receiver, send.payloads().size());
+    advanceComparison(receiver, comparison -> send.payloads().forEach(comparison::addMessage));
     copies.markChanged(receiver);
     channel.servePull();
     startSpill();
@@ -114,9 +111,8 @@ final class Outbox {
     }
     OutboundChannel channel = requireNonNull(channels.get(receiver));
     if (!channel.isClosed()) {
-      recorder.recordEvent(HistoryEvent.Kind.SENT, receiver, 1);
-      Optional.ofNullable(comparisonsByReceiver.get(receiver))
-          .ifPresent(PrefixComparison::endChannel);
+      recorder.recordSend(receiver, 1);
+      advanceComparison(receiver, PrefixComparison::endChannel);
       channel.close(epoch);
     }
     return Reply.Status.OK;
@@ -127,13 +123,30 @@ final class Outbox {
   }
 
   void endComparisons() {
-    comparisonsByReceiver.values().forEach(PrefixComparison::endChannel);
+    List.copyOf(comparisonsByReceiver.keySet())
+        .forEach(receiver -> advanceComparison(receiver, PrefixComparison::endChannel));
+  }
+
+  /** No frame carries a repeated prefix, but the next replay needs its history all the same. */
+  private void advanceComparison(int receiver, Consumer<PrefixComparison> step) {
+    PrefixComparison comparison = comparisonsByReceiver.get(receiver);
+    if (comparison != null) {
+      step.accept(comparison);
+      if (comparison.isDecided()) {
+        comparisonsByReceiver.remove(receiver);
+        recorder.uploadEvents();
+      }
+    }
   }
 
   /** Returns the number of messages to {@code receiver}, plus 1 if that channel is closed. */
   long countSends(int receiver) {
     OutboundChannel channel = channels.get(receiver);
     return channel == null ? 0 : channel.getLog().getMessageCount() + (channel.isClosed() ? 1 : 0);
+  }
+
+  long countAllSends() {
+    return channels.keySet().stream().mapToLong(this::countSends).sum();
   }
 
   /** Returns whether any channel was still open. */

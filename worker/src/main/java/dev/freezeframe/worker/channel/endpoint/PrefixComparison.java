@@ -22,6 +22,10 @@ final class PrefixComparison {
     }
   }
 
+  boolean isDecided() {
+    return isDecided;
+  }
+
   void addMessage(ByteString payload) {
     if (isDecided) {
       return;

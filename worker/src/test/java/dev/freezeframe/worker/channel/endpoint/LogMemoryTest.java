@@ -62,7 +62,7 @@ class LogMemoryTest {
     List<Outbox> outboxes = new ArrayList<>();
     for (int task = 1; task <= senderCount; task++) {
       AttemptId attempt = Identifiers.createAttemptId("r-1", task, 1);
-      var recorder = new HistoryRecorder(context.historyUploads, attempt);
+      var recorder = new HistoryRecorder(context, attempt);
       outboxes.add(new Outbox(context, attempt, recorder, () -> {}, () -> {}));
       outboxes.getLast().addChannel(0, "receiver");
     }

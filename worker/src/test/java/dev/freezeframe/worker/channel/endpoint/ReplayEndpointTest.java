@@ -199,6 +199,7 @@ class ReplayEndpointTest implements ReplayEndpoint.Listener {
     Replay.Builder description =
         Replay.newBuilder()
             .putPrefixes(3, prefix)
+            .setFollowedAttempt(1)
             .addHistoryHolders(HOLDER)
             .setIsOnCycle(isOnCycle);
     getReplayEndpoint(replay).prepareReplay(description.build(), TIMEOUT, this);
@@ -207,6 +208,6 @@ class ReplayEndpointTest implements ReplayEndpoint.Listener {
   }
 
   private static ReplayEndpoint getReplayEndpoint(FakeTask task) {
-    return task.endpoint.findReplayEndpoint().orElseThrow();
+    return task.endpoint.getReplayEndpoint();
   }
 }
