@@ -180,14 +180,26 @@ public final class SupersessionPlan {
     visitFrontier();
   }
 
-  /** A restarted sender that nobody awaits is an ordinary attempt. */
-  private void clearUnawaitedReplays() {
+  /**
+   * Releases the receivers that no remaining replay reaches: they have consumed nothing from what
+   * has been superseded since. A restarted sender that nobody awaits is an ordinary attempt.
+   */
+  private void pruneReplays() {
     keptReceivers.andNot(superseded);
+    BitSet reached = new BitSet();
+    Reachability.addReachableTasks(replays.stream(), this::listKeptReceivers, reached);
+    keptReceivers.stream().filter(task -> !reached.get(task)).forEach(suspended::clear);
+    keptReceivers.and(reached);
     for (int sender : replays.stream().toArray()) {
-      replays.set(
-          sender,
-          run.getGraph().getTask(sender).getReceiversList().stream().anyMatch(keptReceivers::get));
+      replays.set(sender, listKeptReceivers(sender).findAny().isPresent());
     }
+  }
+
+  private IntStream listKeptReceivers(int sender) {
+    return run.getGraph().getTask(sender).getReceiversList().stream()
+        .mapToInt(Integer::intValue)
+        .filter(keptReceivers::get)
+        .filter(receiver -> !(replays.get(sender) && isExempt(sender, receiver)));
   }
 
   /** Plans the end of a run, which stops the {@code liveTasks} and changes no finished task. */
@@ -252,7 +264,7 @@ public final class SupersessionPlan {
       plan.addReceiversOfStoppedSenders();
     }
     plan.addPollingReceivers();
-    plan.clearUnawaitedReplays();
+    plan.pruneReplays();
     return plan;
   }
 

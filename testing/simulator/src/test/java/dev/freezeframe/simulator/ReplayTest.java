@@ -411,6 +411,21 @@ final class ReplayTest {
     assertThat(scenario.finishRun()).containsExactly(2, expectedNumber, expectedNumber);
   }
 
+  /** The cycle gets no replay, so nothing is left that the last task could wait for. */
+  @Test
+  void restartOfACycleSparesAReceiverThatHasConsumedNothing() {
+    scenario.addTask(CONNECT, repeatTo(1), computeFor(10)).addReceivers(1);
+    scenario.addTask(CONNECT, repeatTo(0), DRAIN).addReceivers(0).addReceivers(2);
+    scenario.addTask(CONNECT, DRAIN);
+    scenario.startRun();
+    scenario.freezeRun();
+
+    scenario.executeCommand(Commands.createRestart(0));
+
+    assertThat(scenario.getAttemptNumbers()).containsExactly(2, 2, 1);
+    assertThat(scenario.getTask(2).getCurrent().hasExplanation()).isFalse();
+  }
+
   @Test
   void restartWithRerunConsumersSuspendsNothing() {
     startPipeline(repeatTo(1));
