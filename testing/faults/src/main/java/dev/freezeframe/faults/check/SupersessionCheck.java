@@ -61,8 +61,9 @@ final class SupersessionCheck extends RunCheck {
     checkSuspension(suspendedReceivers, restart);
     Set<Attempt> superseded = computeSuperseded(restart, suspendedReceivers);
     long acknowledgedMs = restart.time().endMs();
-    Stream.concat(superseded.stream(), restart.superseded().stream())
-        .filter(attempt -> !suspendedReceivers.contains(attempt))
+    Stream.concat(
+            superseded.stream(),
+            restart.superseded().stream().filter(attempt -> !suspendedReceivers.contains(attempt)))
         .flatMap(attempt -> run.findExecution(attempt).stream())
         .forEach(
             execution ->
@@ -179,7 +180,15 @@ final class SupersessionCheck extends RunCheck {
                       && origin.number() < restart.epoch())
           .forEach(roots::add);
     }
-    return Graphs.findReachable(roots, attempt -> listConsumers(attempt, suspendedReceivers));
+    String restarted = restart.command().task();
+    return Graphs.findReachable(
+        roots,
+        attempt ->
+            listConsumers(
+                attempt,
+                attempt.task().equals(restarted) && TaskSpec.isRepeatable(restarted)
+                    ? suspendedReceivers
+                    : Set.of()));
   }
 
   private List<Attempt> listConsumers(Attempt attempt, Set<Attempt> excluded) {
@@ -188,10 +197,13 @@ final class SupersessionCheck extends RunCheck {
         .toList();
   }
 
-  /** Returns the receivers that may continue, because the restarted task repeats its messages. */
+  /**
+   * Returns the attempts downstream of the restarted task's channels that the reply calls stale.
+   * One may continue unless it has consumed something that is not repeated.
+   */
   private Set<Attempt> findSuspendedReceivers(CommandReply restart) {
     String sender = restart.command().task();
-    if (!TaskSpec.isRepeatable(sender)) {
+    if (TaskSpec.isSource(sender)) {
       return Set.of();
     }
     Set<String> receivers =

@@ -123,6 +123,15 @@ class ReplayedChannelTest extends SampleHistoryFixture {
     expectViolation(P6_SUPERSEDED_OUTPUTS, "sink#1 executed during");
   }
 
+  @Test
+  void acceptsSuspendedSinkThatContinuesBecauseItHadConsumedNothing() throws IOException {
+    putRestartOf("stamped");
+    putCut(1, new ChannelInfo("stamped", 1, "sink", 1, 5L, 0L, 5L, null));
+    history.replaceText("sink.1.21", "RECEIVED stamped.1.11 1 3 150 900\n", "");
+    history.replaceText("sink.1.21", ".2.12 4 8", ".2.12 1 8");
+    expectNoViolation();
+  }
+
   private void putLossOf(String sender) {
     history.events.clear();
     history.records.clear();
