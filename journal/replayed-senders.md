@@ -16,7 +16,7 @@ most senders would have sent the same messages again.
 | Where does the order of deliveries survive? | In the copy of the messages, every 200 ms | Not built. The end would be missing in every busy graph. |
 | | With the messages, at their receivers | Not built. Each receiver keeps all of it, and of two neighbors that die together the first has none. |
 | | On a peer, acknowledged before each send | Not built. It adds a round trip to each hop, and makes messages depend on a third worker. |
-| | On a peer, sent just ahead of the messages | Chosen. A lost end is noticed, and costs the reruns that every loss used to cost. |
+| | On two peers, sent just ahead of the messages | Chosen. With one, a worker and its first peer could not die together. A lost end is noticed, and costs the reruns that every loss used to cost. |
 | What does a difference supersede? | Only the receiver of that channel | Built first, and dropped on reflection. Two channels that differ are reported one after the other, so a task downstream of both could run twice. |
 | | All receivers that still await the replay | Chosen. A task that also sends timings to a monitor therefore loses its other receivers, unless their prefixes came first. |
 
@@ -28,6 +28,20 @@ A restart promises that nothing of the old attempt is visible once it is acknowl
 sender on a cycle no replay: that would be fed answers to the old attempt, and the checksums show only later whether its own requests were the same.
 Checksums in the history's send events would lift that.
 
+That was considered again in the review and left unbuilt. Every send on a cycle would be checksummed and the history would grow fivefold. And most restarts change the task,
+so the usual debug cycle would get a third attempt and a wait for the first differing message, where the whole cycle now starts again at once.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| A replay is lost too | Supersede its receivers | Built first. Replays spread over all workers, so any second loss during the catch-up reran the whole graph. |
+| | Its successor follows the replay's own history | Not built. That history ends where the replay was lost, before the receivers' prefixes. |
+| | Its successor follows the same history (`followed_attempt`) | Chosen. It is safe only if the lost replay never left that history, so the state releases unawaited replays before each loss. |
+| A replay waits where its predecessor sent | Twice the receivers' running time | Kept as the outer bound. Alone, it would stall a run of an hour for two more. |
+| | Twice the predecessor's longest interval between two sends, plus 15 s | Added. The history records only new maxima. |
+| | Off a cycle, never wait | Added. There the history only picks the sender, since a restarted task may be another program. A poller's interleaving of sends is no longer reproduced there. |
+| What does a cut show meanwhile? | `sent` equal to `received` | Built first. It hid messages beyond the prefix, and the checker had to skip the sender's counter. |
+| | The larger of the two, and `unrepeated` | Chosen. The sender's real count is their difference. |
+
 ## What failed
 
 | Attempt | Failure |
@@ -38,6 +52,10 @@ Checksums in the history's send events would lift that.
 | Counting every wait of a replay toward its limit | Under faults at a load of 245, a replay reached that limit, presumably in an outage. Only waits that the run's clock counts add up now. |
 | Waiting for the next delivery's credit | The buffers of the other channels kept all of it, so a message of 300 kB never arrived. |
 | Abandoning a replay in its own step | On a cycle that superseded the stepping attempt, in 1 of 1,500 seeds. It now waits for the resume. |
+| Suspending while the plan was still being traversed | A restart on a cycle named a receiver as superseded that had consumed nothing and rightly continued. F2 reported that three times in 210 restarts. The plan now keeps only what a remaining replay reaches. |
+| Uploading the history only with frames | A repeated prefix travels in no frame, so a replay that was lost right after it had caught up left no history, in 1 of 600 seeds with two crashes. |
+| Replaying a restarted task that was itself suspended | It needs the messages of suspended tasks, which wait for it. Found by reading. |
+| An optional replay endpoint | The simulated fleet has channels in its graphs but no endpoint, and would have thrown at the first loss. Found by reading. |
 
 ## Results
 
@@ -54,14 +72,16 @@ The wall time is the same, because these tasks advance in lockstep and the repla
 
 | Simulated | Result |
 | --- | --- |
-| Random deterministic graphs with cycles and fan-in, and one crashed worker | In 600 seeds only its own tasks run again, once each |
+| Random deterministic graphs with cycles and fan-in, and one or two workers that crash together or up to 6 s apart | In 4,000 seeds only their own tasks run again |
 | Deterministic, polling and differing senders under random faults and commands | 1,499 of 1,500 seeds passed, with 1,803 repeated prefixes and 62 suspended receivers that continued. The other is the step above. |
+| The same after the review, also with small steps and with moves | 5,898 of 5,900 seeds passed. In one, a retry waited for minutes because it avoided one machine and was isolated from the other, which does not involve replays. In the other, a computation that began at 5% of the speed outlasted the progress check. |
 
 | Old test | Now |
 | --- | --- |
 | `endOfStreamCountsAsConsumption` restarted a sender that closes its channel at once, which now disturbs nobody | The second attempt sends a message instead, and the receiver has to run again |
 | `InjectedDefectTest` found messages without an epoch in one of its first 200 seeds, which the new frames have changed | Each seed also runs a replay scenario, which has far more messages |
-| The fault checker allowed one rerun for each loss | One more for the lost task itself if it is on a cycle. A finished receiver of the lost attempt may also be superseded after the replay has started. |
+| The fault checker allowed one rerun for each loss | One more for the lost task itself if it is on a cycle. A finished receiver of the lost attempt may also be superseded after the replay has started, unless it has received from that replay. |
+| The fault checker required every attempt in a restart's reply to stop for good | A stale receiver may continue if the records show that it had consumed nothing superseded, other than the restarted task's repeatable messages |
 
 ## Costs
 
