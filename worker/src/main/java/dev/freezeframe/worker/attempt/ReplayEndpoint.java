@@ -22,6 +22,8 @@ public interface ReplayEndpoint {
   }
 
   /**
+   * The send that the history expects next.
+   *
    * @param sentCount the number of messages and closes that the task has sent so far
    * @param maxInterval the longest time between two sends of the predecessor, up to this one
    */
