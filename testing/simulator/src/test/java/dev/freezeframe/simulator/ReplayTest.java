@@ -206,7 +206,7 @@ final class ReplayTest {
   void checkerFindsAReplayThatGetsTheAnswerFirst() {
     Interceptor reversal =
         new Interceptor() {
-          /** Each event of this history has two bytes, and the last three are the calls. */
+          // Each event has two bytes, and the last three are a send, the answer and another send.
           @Override
           public ChannelData interceptChannelData(ChannelData data) {
             ByteString events = data.getHistory().getEvents();
