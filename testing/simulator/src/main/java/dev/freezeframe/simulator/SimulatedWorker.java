@@ -39,6 +39,9 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
 
   private static final Duration EXIT_DELAY = Duration.ofMillis(50);
 
+  /** As in a real worker, which then exits with the handover unfinished. */
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(15);
+
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final WorkerDescriptor registration;
@@ -153,24 +156,24 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
 
   /** Reacts to SIGTERM as {@code WorkerNode} does, and starts again after {@code downtime}. */
   void terminate(Duration downtime) {
-    process.execute(
-        () ->
-            controller.beginDeparture(
-                () -> {
-                  killTasks();
-                  hasExited = true;
-                  WorkerFrame exit =
-                      WorkerFrame.newBuilder()
-                          .setExitedIncarnation(registration.getIncarnation().getNonce())
-                          .build();
-                  simulation
-                      .getCoordinators()
-                      .forEach(replica -> sendToCoordinator(replica.getId(), exit));
-                  // The control thread has stopped, and the frame is being delivered.
-                  process.stall(downtime.plus(EXIT_DELAY).plus(EXIT_DELAY));
-                  simulation.events.schedule(
-                      EXIT_DELAY, () -> simulation.crashNode(this, downtime));
-                }));
+    process.execute(() -> controller.beginDeparture(() -> exitProcess(downtime)));
+    process.schedule(HANDOVER_TIMEOUT, () -> exitProcess(downtime));
+  }
+
+  private void exitProcess(Duration downtime) {
+    if (hasExited) {
+      return;
+    }
+    killTasks();
+    hasExited = true;
+    WorkerFrame exit =
+        WorkerFrame.newBuilder()
+            .setExitedIncarnation(registration.getIncarnation().getNonce())
+            .build();
+    simulation.getCoordinators().forEach(replica -> sendToCoordinator(replica.getId(), exit));
+    // The control thread has stopped, and the frame is being delivered.
+    process.stall(downtime.plus(EXIT_DELAY).plus(EXIT_DELAY));
+    simulation.events.schedule(EXIT_DELAY, () -> simulation.crashNode(this, downtime));
   }
 
   /** Returns whether this incarnation has killed its tasks and reported its exit. */
