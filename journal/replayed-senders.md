@@ -55,6 +55,7 @@ so the usual debug cycle would get a third attempt and a wait for the first diff
 | Suspending while the plan was still being traversed | A restart on a cycle named a receiver as superseded that had consumed nothing and rightly continued. F2 reported that three times in 210 restarts. The plan now keeps only what a remaining replay reaches. |
 | Uploading the history only with frames | A repeated prefix travels in no frame, so a replay that was lost right after it had caught up left no history, in 1 of 600 seeds with two crashes. |
 | Replaying a restarted task that was itself suspended | It needs the messages of suspended tasks, which wait for it. Found by reading. |
+| Assuming that the slow start of a ring of 300 broke because of the histories | It failed in 1 of 12 seeds with and without them. Keeping idle connections in the simulator did not help either. A worker rechecked a round only every 40 ms of a 200 ms interval, which made the round slow and held the calls. With a 32nd of the interval, 40 of 40 seeds pass. |
 | An optional replay endpoint | The simulated fleet has channels in its graphs but no endpoint, and would have thrown at the first loss. Found by reading. |
 
 ## Results

@@ -98,7 +98,9 @@ final class ClockRounds {
     if (!checked.uncheckedAttempts.isEmpty()
         || !run.hasLease()
         || run.getDirective().getVersion() < checked.announcement.getDirectiveVersion()) {
-      long delayNanos = Math.max(MIN_CHECK_DELAY_NANOS, Math.min(waitedNanos / 2, tickNanos / 4));
+      // While the round can still be prompt, a long delay would itself make it slow.
+      long maxDelayNanos = waitedNanos < tickNanos ? tickNanos / 32 : tickNanos / 4;
+      long delayNanos = Math.max(MIN_CHECK_DELAY_NANOS, Math.min(waitedNanos / 2, maxDelayNanos));
       thread.schedule(Duration.ofNanos(delayNanos), () -> checkRound(checked));
       return;
     }
