@@ -297,6 +297,13 @@ final class TransitionChecker {
     if (record.getEpochCommand().hasRestart()) {
       affected.set(record.getEpochCommand().getRestart().getTask());
       record.getEpochCommand().getRestart().getSources().getReadersList().forEach(affected::set);
+    } else if (record.hasSuspensionExpired()) {
+      // Unlike a consumer of files, a suspended receiver can have started tasks downstream.
+      int task = record.getSuspensionExpired().getTask();
+      if (TaskStates.isSuspended(before.getTasks(task))
+          && before.getPlan().getTasks(task).getReceiversCount() > 0) {
+        affected.set(task);
+      }
     } else if (record.hasAttemptMoved()) {
       affected.set(record.getAttemptMoved().getTask());
     } else if (record.hasAttemptFinished()
