@@ -40,6 +40,7 @@ A model tester ran 16 programs under `--if false`, and googletest with pauses, a
 | A stack overflow reran forever: a stop injects calls with a buffer on the stack, failed, and disturbed the attempt. | The buffer falls back to a temporary page. |
 | A task with its own `strace` reran forever, because a watch installs the filter of virtual time in every attempt. | The rerun of a disturbed attempt is not watched, and its log says so. |
 | A task's own gdb failed at `PTRACE_TRACEME`, which no filter reported, and the failure counted. | That request discards the attempt. The caller cannot be released first, since it traps only after the call. |
+| With the watch enabled in `ExecBesideStatTest`, a clock stepped by 38 ms: the translation of a main thread's call consumed the event of another thread's exec, whose program stayed unpatched. | That translation patches the program. |
 | Eight threads that crashed together hit the breakpoint eight times, and one could end the process before its stack was read. | Hits and stacks count by process and instruction. |
 
 `FreezerTest` with the watch enabled only looked hung: a test waits for the state `T`, and a traced process that has stopped itself shows `t`.

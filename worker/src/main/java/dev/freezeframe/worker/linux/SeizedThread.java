@@ -91,6 +91,7 @@ public final class SeizedThread {
   }
 
   private final MemorySegment buffer = BUFFER.get();
+  private boolean isReplaced;
   private final WaitMode waitMode;
   private int threadId;
 
@@ -130,6 +131,14 @@ public final class SeizedThread {
     var thread =
         new SeizedThread(threadId, leadsOtherThreads ? WaitMode.REAPING : WaitMode.BLOCKING);
     return Optional.of(thread).filter(SeizedThread::tryRepeatInterrupt);
+  }
+
+  /**
+   * Returns whether another thread's exec has taken over the ID of a {@link #tryInterruptTracee}.
+   * That thread is then held at its exec.
+   */
+  public boolean isReplaced() {
+    return isReplaced;
   }
 
   public int getThreadId() {
@@ -247,6 +256,10 @@ public final class SeizedThread {
     if (stopStatus >> Byte.SIZE == PTRACE_EVENT_EXEC) {
       // After a change of the thread's ID, the kernel refuses requests until this is consumed.
       tryWait(WSTOPPED | WNOHANG);
+      if (waitMode == WaitMode.REAPING) {
+        isReplaced = true;
+        throw new ErrnoException("thread " + threadId, ErrnoException.ESRCH);
+      }
     }
     return switch (stopStatus >> Byte.SIZE) {
       case 0 -> stopStatus == SYSTEM_CALL_STATUS ? Stop.SYSTEM_CALL : Stop.SIGNAL;

@@ -205,7 +205,10 @@ final class TrappedCalls {
     try {
       translator.translateCall(kind, call, thread);
     } catch (IOException e) {
-      if (call.isPending() || thread.isHeld()) {
+      if (thread.isReplaced()) {
+        // The watch no longer gets this event.
+        patchNewProgram(SeizedThread.borrowThread(thread.getThreadId(), false));
+      } else if (call.isPending() || thread.isHeld()) {
         throw e;
       }
     } finally {

@@ -11,9 +11,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stop finds a thread that takes over the ID of a main thread whose call is being translated. */
 @EnabledOnOs(architectures = "amd64")
@@ -21,8 +22,9 @@ class ExecBesideStatTest {
   /** The rarest race needs some thousand stops. */
   private static final int STOP_COUNT = Integer.getInteger("freezeframe.stop-count", 200);
 
-  @Test
-  void everyStopHoldsTheProcess(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyStopHoldsTheProcess(boolean catchesSignals, @TempDir Path directory) throws Exception {
     for (String name : List.of("cases.h", "exec_beside_stat.c")) {
       try (InputStream source = ExecBesideStatTest.class.getResourceAsStream(name)) {
         Files.copy(source, directory.resolve(name));
@@ -35,6 +37,9 @@ class ExecBesideStatTest {
       fixture.setPolicy(SchedulingPolicy.NORMAL);
       TestTask task = fixture.launchTask(directory.resolve("program") + "; exit $?");
       waitUntil(() -> Files.exists(task.directory().resolve("started")));
+      if (catchesSignals) {
+        task.sandbox().getSignalCatcher().enable(task.sandbox().getSignalCatcher()::deliverSignal);
+      }
       for (int index = 0; index < STOP_COUNT && !task.exit().isDone(); index++) {
         Thread.sleep(5);
         task.tryStopSandbox();
@@ -49,7 +54,8 @@ class ExecBesideStatTest {
       Files.createFile(task.directory().resolve("end"));
 
       task.waitForExit();
-      assertThat(task.sandbox().findDisturbance()).isEmpty();
+      assertThat(task.sandbox().isDisturbed()).isFalse();
+      assertThat(catchesSignals || task.sandbox().findDisturbance().isEmpty()).isTrue();
       assertThat(task.waitForOutput()).isEmpty();
     }
   }
