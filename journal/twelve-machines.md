@@ -57,3 +57,20 @@ It ran unpaused for 98 s, 1.75 times the limit. Times below exclude pauses, and 
 
 The machines sent 88 GB and wrote 257 GB. Workers spent 14 CPU s per GB of output and the machines wrote 3.6 times the output, against the required 8 and 2.7.
 The machines were busy, so the data path is next. The tail was 1.5 s: the hosts of the last two machines withheld 26 and 21% of their CPU time.
+
+## After the changes to the scheduler and the stop
+
+**Question.** The new order of tasks and their nice values were compared only [in a model](nightly-tail.md), and the cheaper stops only on one machine. Do they help or harm the build and its freezes on separate machines?
+
+The machines and the command are those above, with the memory touched once, and the seed of the table. The builds ran in the table's order, each on empty data directories, and all passed their checks.
+Two runs each cannot show a small difference. A third was left out, to keep enough machine time for a full-size build.
+
+| Commit | Seed | Unpaused, s | Machines done: half, 90%, last; wall clock | Workers' CPU s per GB | Written over output | Pauses | Freeze p50, ms | Slowest | Breakpoint |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8f1e4d22 | 1 | 80.0 | 92, 96, 96 | 11.0 | 3.2 | 61 | 33 | 128 | 66 |
+| b91a5e0e | 1 | 80.5 | 94, 97, 97 | 11.9 | 3.3 | 63 | 40 | 77 | 66 |
+| 8f1e4d22 | 2 | 77.5 | 82, 88, 90 | 10.5 | 2.8 | 47 | 38 | 71 | 62 |
+| b91a5e0e | 2 | 76.6 | 85, 89, 90 | 10.3 | 2.7 | 52 | 32 | 120 | 45 |
+
+**The changes neither help nor harm here.** Twelve machines have no tail to remove. Seed 1 takes 1.43 times the limit of 56 s, against 1.75 above, but these hosts withheld 5% of the CPU time instead of 10%.
+Tasks and the kernel had 54 to 56% of the cores, the workers 17 to 19%, and the tunnel 5%. The idle 18% include the pauses, which lasted 14 to 17% of the time. So the machines are still busy, and only less CPU time per byte can shorten the build.
