@@ -237,7 +237,8 @@ static void take_message(int64_t now_ms) {
   struct stamp stamp = {.task = "-"};
   if (sscanf(payload, "%31[a-z0-9-].%u.%u %" SCNd64 " %31s", stamp.task, &stamp.attempt,
              &stamp.nonce, &stamped_sequence, receiver) != 5 ||
-      strcmp(stamp.task, sender) != 0 || stamp.attempt != (is_repeatable(sender) ? 0 : sender_attempt) ||
+      strcmp(stamp.task, sender) != 0 ||
+      stamp.attempt != (is_repeatable(sender) ? 0 : sender_attempt) ||
       stamped_sequence != sequence || strcmp(receiver, self.task) != 0) {
     record_once("CORRUPT_MESSAGE", stamp);
     return;
