@@ -95,7 +95,7 @@ class FullWorkerIT {
         FaultyDisk disk = mountDisk(cluster)) {
       Path markerDirectory = cluster.createDirectory("markers");
       NinjaProject project = new NinjaProject(cluster);
-      // The store keeps one copy of these files, and the layer all of them.
+      // The store keeps one copy of these files, and the layer each one that has been read.
       for (int index = 0; index < 30; index++) {
         project.writeFile("asset-" + index, "x".repeat(2 << 20));
       }
@@ -103,7 +103,7 @@ class FullWorkerIT {
       project.writeManifest(
           """
           rule meet
-            command = touch $out %1$s/$out; until [ -e %1$s/a -a -e %1$s/b ]; do sleep 0.1; done
+            command = cat ../asset-* >/dev/null; touch $out %1$s/$out; until [ -e %1$s/a -a -e %1$s/b ]; do sleep 0.1; done
           build a: meet ../asset-0
           build b: meet ../asset-0
           """
