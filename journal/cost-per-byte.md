@@ -25,7 +25,11 @@ With these passes and rates the floor is about 2.8: the first five rows of the s
 A new worker adds about 1.5 s in all, which at full size, with 1.5 GB for each, is 1 s per GB.
 
 That predicts about 6 for the full size. **The measured 12.4 does not reproduce on one machine**: its kernel share is 7.0 s per GB there and 1.7 to 2.4 here. Those machines have a tunnelled network, less
-memory, and hosts that withhold a tenth of the CPU time. Which of these costs the 5 s is unknown, and needs a kernel profile on such a machine.
+memory, and hosts that withhold a tenth of the CPU time. Which of these costs the 5 s has not been profiled.
+
+The network is the likely cause. A bare transfer between those machines [costs 6.2 CPU s per GB](where-time-goes.md) at both ends together. If that includes the tunnel's own 3.5 s, the sockets cost 2.7 s, against 0.27 over loopback here.
+With 1.4 transfers that is 3.4 of the missing 5 s. This is arithmetic on earlier runs. If it holds, a byte that is not sent is worth more than any pass below: 1.1 transfers would save the workers about 1.2 s per GB, and the tunnel 1 s.
+The next measurement should therefore be a kernel profile on one such machine, and a count of which inputs the remaining 0.3 fetches.
 
 **Wrong guess:** that the worker's own overhead dominates, since the first profile had 1.5 s in the tracer and 4.2 s in the compiler. It had begun during the warm-up of the freeze.
 
