@@ -25,6 +25,8 @@ At 817b4cac:
 
 An exit at first counted as absence for the scheduler too. A restart by SIGTERM could then have restarted receivers for memory, which the lease's 15 s had prevented. It now counts as reconnecting for that long.
 
+A handover at first looked for a target only on machines without a copy. If both holders left, and the only other worker shared a machine with one of them, they waited for 15 s and exited without a copy. Seed 51 of `PreemptionTest` showed it. That worker now takes the copy.
+
 ## Figures
 
 Repair, in CPU time of one thread, on a synthetic view of 1,000,000 succeeded tasks and 2,000 workers with empty audits. Three alternating runs on a loaded 32-core VM:

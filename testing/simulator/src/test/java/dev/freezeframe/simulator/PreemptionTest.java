@@ -47,16 +47,30 @@ final class PreemptionTest {
     scenario.simulation.fetchBlockedTasks.add(1);
     scenario.startRun();
     scenario.waitUntil(() -> scenario.getTask(0).getPhase() == TaskState.Phase.SUCCEEDED);
-    List<SimulatedWorker> holders =
-        scenario.getTask(0).getCurrent().getResult().getSaved().getHoldersList().stream()
-            .map(holder -> scenario.simulation.getWorker(holder.getWorker()))
-            .toList();
+    List<SimulatedWorker> holders = listHolders(scenario, 0);
 
     holders.forEach(holder -> holder.terminate(FOREVER));
     scenario.waitUntil(() -> holders.stream().noneMatch(holder -> holder.getProcess().isAlive()));
     scenario.simulation.fetchBlockedTasks.clear();
 
     assertThat(scenario.finishRun()).startsWith(1);
+  }
+
+  @Test
+  void outputIsHandedOverToAWorkerOnTheMachineOfALeavingHolder() {
+    Scenario shared = new Scenario(new ClusterShape(3, 2, 1, false), Interceptor.NONE);
+    shared.addTask(computeFor(1)).addOutputs("output");
+    shared.addTask(computeFor(1)).addDependencies(0);
+    shared.simulation.fetchBlockedTasks.add(1);
+    shared.startRun();
+    shared.waitUntil(() -> shared.getTask(0).getPhase() == TaskState.Phase.SUCCEEDED);
+    List<SimulatedWorker> holders = listHolders(shared, 0);
+
+    holders.forEach(holder -> holder.terminate(FOREVER));
+    shared.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(holders).noneMatch(holder -> holder.getProcess().isAlive());
+    assertThat(listHolders(shared, 0)).anyMatch(holder -> holder.getProcess().isAlive());
   }
 
   @Test
@@ -109,5 +123,11 @@ final class PreemptionTest {
           simulation.getEventCounts().getOrDefault("attempts superseded by WORKER_EXITED", 0L);
     }
     assertThat(exitCount).isPositive();
+  }
+
+  private static List<SimulatedWorker> listHolders(Scenario scenario, int task) {
+    return scenario.getTask(task).getCurrent().getResult().getSaved().getHoldersList().stream()
+        .map(holder -> scenario.simulation.getWorker(holder.getWorker()))
+        .toList();
   }
 }

@@ -163,7 +163,12 @@ public final class RepairPlanner {
     machines.addAll(
         listMachines(
             selectHolders(saved, CopyState.UNAUDITED).stream().filter(this::isReachable).toList()));
-    if (machines.size() < REQUIRED_MACHINE_COUNT || needsHandover(saved)) {
+    boolean needsHandover = needsHandover(saved);
+    if (machines.size() < REQUIRED_MACHINE_COUNT || needsHandover) {
+      // If no other machine has a target, one beside a leaving holder keeps the bundle available.
+      if (needsHandover && targets.stream().map(MachineId::of).allMatch(machines::contains)) {
+        machines.clear();
+      }
       List<WorkerAddress> sources =
           saved.getHoldersList().stream().filter(this::isReachable).map(this::getAddress).toList();
       return (isAvailable(saved) ? chooseTarget(saved, machines) : chooseSalvageTarget(saved))
