@@ -75,3 +75,24 @@ A model reviewer that had not written them read the changes since d67c78b5, and 
 | `InterruptedCallTest#completionBesideAPossibleTracerDisturbs` | Looser. `make -v` and `perl -e 1` start no tracer, and required a rule that [was undone](bugs/short-pause-reruns-make-with-blocked-writer.md). What it covered has tests in `CompletedCallIT`, one of them the known issue `resumed-writer-stays-traced`. |
 
 The fault tests of CI pass `--shared-host`, so they accept a move or a duplicate without an injected cause, and only count it. [The reason](late-attempts.md#the-fault-checker) is that load can make a worker slow.
+
+### Since 222f3253
+
+A model reviewer that had not written them read these changes.
+
+| Test or checker | Verdict |
+| --- | --- |
+| `MessageChecker`, `PromiseChecker`, `CutCheck`, `DeliveryCheck` | Looser, because [replays](replayed-senders.md) change the promise: a receiver may keep an earlier attempt's messages, and be ahead of its sender while it awaits the replay. `ReplayChecker` compares the payloads and the causal order instead, and `InjectedDefectTest` shows that it can fail. |
+| `TransitionChecker` | Accepts three more causes of a rerun: an expired suspension of a sender, an unobserved result of an attempt that has outlived a source, and an unrepeated replay. All follow from the design. It accepts every abandonment of a replay, so only the deterministic graphs of `ReplayTest` find a needless one. |
+| `SimulatedFiles` | Looser: a live attempt may have read a [replaced source](spared-live-edges.md). Its result is checked as before. The worker's guard is covered only by `ReplacedSourceGuardTest`, `ReplacedSourceHoldTest` and `NinjaRestartIT`. |
+| `SimulatedWorker` | Looser: a handover ends after 15 s, as a real one does. That had hidden [a bug](worker-failures.md), which now has a scripted test. The timeout stays, because the simulator copies no part of a cut to a peer, so a worker with a pending copy would never leave. |
+| `TimeoutChecker`, `CompletedCallIT`, `DisturbedAttemptIT`, `DebugRoutesTest` | Stricter. |
+| `RestartRaceTest#endOfStreamCountsAsConsumption` | The restarted sender now sends a message, since an identical one keeps its receiver. The assertion is the same. |
+| `ExecBesideStatTest` | The old case keeps its assertions. The new one, with a signal breakpoint, permits a disturbance that does not affect a success. |
+| `ClockStubTest` | Its offset is 30 s instead of 400 days, which still exceeds 32 bits in nanoseconds. |
+| `CpuShareMeterTest`, `RpcTest`, `ImportRulesTest` | They follow the product: stolen time counts for five minutes, retained connections are gone, and there is a new module. |
+| `ThreadedTaskIT` | The waiting thread of a known issue now starts before the pause. |
+| The other changed tests | New parameters, selectors or cases, or extracted classes |
+
+The review also simulated 9,227 new seeds that combine replays, reuse, contention, moves, quotas, small steps and SIGTERM. In a part of them, crashes were aimed at replays and their receivers, and 268 prefixes were repeated after the loss of a replay. No seed violated a safety property.
+Eight exceeded the 2 minutes of `ProgressCheck`, and finished later. In the two that were traced, a computation of up to 8 s had begun at 5% of a machine's speed, so `--replays --speculation` can report a false lack of progress.

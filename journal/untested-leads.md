@@ -34,7 +34,7 @@ These come from reading, or from one observation, and have no test yet.
 
 - A bystander on the channel cycle of a task that kills its workers can reach ten crashes too, and be blamed.
 - Steady appends with sources can make `restart --source` fail with a conflict. Appends ignore the retention quota.
-- A worker that leaves on SIGTERM does not wait until its part of a cut has a copy. `cut_replicated` can lag a holder's death by about 5 s.
+- `cut_replicated` can lag a holder's death by about 5 s.
 - With the signal fallback alone, a tight loop of SIGSTOP and SIGCONT saw one wrong wait status in 82 stops. Whether that attempt runs again is unknown.
 - With the unfinished virtual time, about one confirmed stop in 2,000 missed a process whose secondary thread called `execve` while its main thread was in a trapped `stat`.
   Observed tasks have trapped calls too, and nobody has tried that with them.
@@ -59,6 +59,16 @@ for the rest of the attempt. That was not reproduced, and nothing was changed. V
 
 - At a load of 270, `RandomCgroupFaultsIT` once reported lost artifacts. One copy was corrupted, and the other holder's restart outlasted its fence, so short producers rightly ran again. The checker does not know that rule.
 - A stop that stays unconfirmed only because a thread lacks a CPU discards nothing, although the task's other threads are held meanwhile with their clocks running. One of them could miss a deadline.
-- The simulator's `TimeoutChecker` forgets a poller's wait at any other reply, so it cannot fail for one that sends between polls; the check that it replaced could.
 - `RootObservationTest#signalStillEndsTheOpenOfAFifo` failed once under load, in an import after its timer had started. glibc's `opendir` sets the call's number three instructions before `syscall`, so the call
   cannot be restarted, and a worker would run the attempt again without the filter. The test now imports first.
+
+## From the review of replays, identical actions and urgent actions
+
+These come from reading or from one observation, and have no test.
+
+- A task waits without a timeout for an identical one that another run executes. If that one hangs or is on a slow machine, so does the waiting run, whoever owns it, until either run is paused or ends. Its status does not name the other run.
+- `ResultWaits` ignores `onManyTasksChanged`, which can only prolong a wait. The simulator creates a new cache for each request, so none of its tasks waits for an identical one.
+- A temporary change let them wait: 894 seeds of `--reuse` with 1,761 waits had no wrong result and no stall. In one, with `--speculation`, a revision of the plan superseded a succeeded task that had observations, and the checker knew no cause. It was not found.
+- `RepeatedOutputsIT` counts stored blobs exactly. A holder that is suspect for a slow ping, or a save that changes its peer, would add one.
+- In `RemoteExecutionIT#pausedRunAnswersLookups...`, the cancellation can precede the append of the second action. `IdenticalActionsIT` counts processes, so a duplicate of its cacheable task would fail it.
+- The known issue in `ThreadedTaskIT#ignoredSigchldFailsNoWaitAfterAResume` needs one of 500 races, so it could pass by chance.
