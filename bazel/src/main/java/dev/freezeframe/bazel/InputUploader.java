@@ -2,22 +2,16 @@ package dev.freezeframe.bazel;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.freezeframe.api.ApiError;
 import dev.freezeframe.api.ErrorCode;
-import dev.freezeframe.api.MediaTypes;
-import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.ClientException;
-import dev.freezeframe.client.ClusterConnection;
-import dev.freezeframe.client.storage.UploadClient;
 import dev.freezeframe.files.BlobSource;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.protocol.Digest;
-import dev.freezeframe.protocol.DigestList;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.UploadPlan;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,8 +30,6 @@ import java.util.function.Predicate;
  * output. Thread-safe.
  */
 final class InputUploader {
-  private static final Duration SERVER_WAIT = Duration.ofMinutes(10);
-
   /** Bounds the memory of a gateway that runs for long. */
   private static final int MAX_KNOWN_BLOB_COUNT = 1_000_000;
 
@@ -53,10 +45,22 @@ final class InputUploader {
       this.placementKey = placementKey;
     }
 
-    /** Returns whether {@code plan} is for the same workers as all earlier ones. */
-    boolean acceptPlan(UploadPlan plan) {
+    /**
+     * Throws unless {@code plan} is for the same workers as all earlier ones. That counts as a
+     * worker's failure, which limits the retries: two calls can get different workers every time,
+     * for example if a worker has space for the blobs of only one.
+     */
+    void acceptPlan(UploadPlan plan) {
       List<String> planned = plan.getWorkersList().stream().sorted().toList();
-      return planned.equals(workers.updateAndGet(known -> known.isEmpty() ? planned : known));
+      List<String> expected = workers.updateAndGet(known -> known.isEmpty() ? planned : known);
+      if (!planned.equals(expected)) {
+        throw new ClientException(
+            ClientException.Kind.UNREACHABLE,
+            ApiError.of(
+                ErrorCode.WORKER_UNAVAILABLE,
+                "the inputs are planned for the workers %s, expected %s"
+                    .formatted(planned, expected)));
+      }
     }
 
     boolean hasBlob(Digest digest) {
@@ -70,13 +74,13 @@ final class InputUploader {
     Optional<T> tryCall(Target target) throws IOException, InterruptedException;
   }
 
-  private final ClusterConnection connection;
+  private final InputStore store;
   private final BlobSpool spool;
   private final String firstPlacementKey;
   private final AtomicReference<Target> currentTarget;
 
-  InputUploader(ClusterConnection connection, BlobSpool spool, String placementKey) {
-    this.connection = connection;
+  InputUploader(InputStore store, BlobSpool spool, String placementKey) {
+    this.store = store;
     this.spool = spool;
     this.firstPlacementKey = placementKey;
     this.currentTarget = new AtomicReference<>(new Target(placementKey));
@@ -84,30 +88,26 @@ final class InputUploader {
 
   /** Returns those of {@code digests} that a client has to upload. */
   List<Digest> findMissingBlobs(List<Digest> digests) throws IOException, InterruptedException {
-    return callTarget(target -> tryFindMissing(digests, target));
+    return callTarget(target -> Optional.of(queryMissingBlobs(digests, target)));
   }
 
-  private Optional<List<Digest>> tryFindMissing(List<Digest> digests, Target target)
-      throws IOException {
+  private List<Digest> queryMissingBlobs(List<Digest> digests, Target target) throws IOException {
     List<Digest> unknown =
         digests.stream()
             .distinct()
             .filter(digest -> !spool.hasBlob(digest) && !target.hasBlob(digest))
             .toList();
     if (unknown.isEmpty()) {
-      return Optional.of(unknown);
+      return unknown;
     }
-    UploadPlan plan = stageBlobs(target, unknown);
-    if (!target.acceptPlan(plan)) {
-      replaceTarget(target, target.placementKey);
-      return Optional.empty();
-    }
+    UploadPlan plan = store.stageBlobs(target.placementKey, unknown);
+    target.acceptPlan(plan);
     Set<Digest> missing = new HashSet<>(plan.getMissingList());
     CompletableFuture<Boolean> present = CompletableFuture.completedFuture(true);
     unknown.stream()
         .filter(digest -> !missing.contains(digest))
         .forEach(digest -> target.transfers.putIfAbsent(digest, present));
-    return Optional.of(plan.getMissingList());
+    return plan.getMissingList();
   }
 
   /** Returns the workers that are known to have {@code digest} as an input. */
@@ -152,7 +152,7 @@ final class InputUploader {
     }
   }
 
-  /** Returns nothing if the target is outdated, or another action's transfer has failed. */
+  /** Returns nothing if another action's transfer has failed. */
   private Optional<String> tryUpload(InputTree tree, Target target)
       throws IOException, InterruptedException {
     Predicate<Digest> isLocal = digest -> tree.hasListing(digest) || spool.hasBlob(digest);
@@ -173,11 +173,8 @@ final class InputUploader {
       UploadPlan plan =
           !workers.isEmpty() && claimed.stream().allMatch(isLocal)
               ? UploadPlan.newBuilder().addAllWorkers(workers).addAllMissing(claimed).build()
-              : stageBlobs(target, claimed);
-      if (!target.acceptPlan(plan)) {
-        replaceTarget(target, target.placementKey);
-        return Optional.empty();
-      }
+              : store.stageBlobs(target.placementKey, claimed);
+      target.acceptPlan(plan);
       List<Digest> absent = plan.getMissingList().stream().filter(isLocal.negate()).toList();
       if (!absent.isEmpty()) {
         throw new MissingBlobsException(absent);
@@ -224,22 +221,7 @@ final class InputUploader {
             content.transferTo(output);
           }
         };
-    try {
-      return new UploadClient(connection).uploadToWorkers(entries, blobs, plan);
-    } catch (UncheckedIOException e) {
-      throw requireNonNull(e.getCause());
-    }
-  }
-
-  private UploadPlan stageBlobs(Target target, List<Digest> digests) throws IOException {
-    return UploadPlan.parseFrom(
-        connection.send(
-            ApiCall.post("/v1/blobs/stage")
-                .withQuery("key", target.placementKey)
-                .withServerWait(SERVER_WAIT)
-                .withBody(
-                    MediaTypes.PROTOBUF,
-                    DigestList.newBuilder().addAllDigests(digests).build().toByteArray())));
+    return store.uploadEntries(entries, blobs, plan);
   }
 
   private Target getTarget() {

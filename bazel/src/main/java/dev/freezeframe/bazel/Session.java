@@ -21,7 +21,8 @@ record Session(
   /** Sessions with equal {@code placementKey}s upload to the same workers. */
   static Session create(
       FreezeframeClient client, BlobSpool spool, String placementKey, Invocations invocations) {
-    InputUploader uploader = new InputUploader(client.getConnection(), spool, placementKey);
+    InputUploader uploader =
+        new InputUploader(new InputStore.Remote(client.getConnection()), spool, placementKey);
     return new Session(
         spool, uploader, new BlobReader(client.getConnection(), spool, uploader), invocations);
   }

@@ -92,7 +92,7 @@ public final class RemoteBuildStorage {
    */
   public UploadPlan stageBlobs(String placementKey, List<Digest> digests)
       throws InterruptedException {
-    UploadPlan plan = uploads.planUpload(placementKey, digests);
+    UploadPlan plan = uploads.planPartialUpload(placementKey, digests);
     Map<Digest, List<WorkerAddress>> holdersByBlob = locateBlobs(plan.getMissingList());
     if (holdersByBlob.isEmpty()) {
       return plan;

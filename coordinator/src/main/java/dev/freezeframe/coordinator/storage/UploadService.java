@@ -87,26 +87,44 @@ final class UploadService implements SourceUploads {
     this.layerPrefetcher = layerPrefetcher;
   }
 
+  /** Plans an upload that consists of {@code digests}, on workers that already have most of it. */
+  UploadPlan planUpload(String placementKey, List<Digest> digests) throws InterruptedException {
+    Map<WorkerAddress, List<Digest>> missing = queryRankedWorkers(placementKey, digests);
+    preferEarlierHolder(placementKey, digests, missing);
+    return createPlan(missing);
+  }
+
+  /**
+   * Plans one of several uploads that must reach the same workers, so the choice ignores which
+   * workers have {@code digests}.
+   */
+  UploadPlan planPartialUpload(String placementKey, List<Digest> digests)
+      throws InterruptedException {
+    return createPlan(queryRankedWorkers(placementKey, digests));
+  }
+
   /**
    * Chooses the workers for {@code placementKey} and asks them which blobs they lack. One that is
    * low on disk space is chosen only after others have been asked.
    */
-  UploadPlan planUpload(String placementKey, List<Digest> digests) throws InterruptedException {
+  private Map<WorkerAddress, List<Digest>> queryRankedWorkers(
+      String placementKey, List<Digest> digests) throws InterruptedException {
     Set<WorkerAddress> deferredWorkers = ConcurrentHashMap.newKeySet();
-    Map<WorkerAddress, List<Digest>> missing =
-        callTwoMachines(
-            RendezvousOrder.createComparator(placementKey),
-            worker -> {
-              List<Digest> blobs = client.findMissing(worker, digests);
-              long sizeBytes = sumSizes(blobs);
-              if (deferredWorkers.size() < MAX_DEFERRED_WORKERS
-                  && !client.hasSpace(worker, sizeBytes)
-                  && deferredWorkers.add(worker)) {
-                throw new IOException("too little disk space for " + sizeBytes + " bytes");
-              }
-              return blobs;
-            });
-    preferEarlierHolder(placementKey, digests, missing);
+    return callTwoMachines(
+        RendezvousOrder.createComparator(placementKey),
+        worker -> {
+          List<Digest> blobs = client.findMissing(worker, digests);
+          long sizeBytes = sumSizes(blobs);
+          if (deferredWorkers.size() < MAX_DEFERRED_WORKERS
+              && !client.hasSpace(worker, sizeBytes)
+              && deferredWorkers.add(worker)) {
+            throw new IOException("too little disk space for " + sizeBytes + " bytes");
+          }
+          return blobs;
+        });
+  }
+
+  private static UploadPlan createPlan(Map<WorkerAddress, List<Digest>> missing) {
     return UploadPlan.newBuilder()
         .addAllWorkers(missing.keySet().stream().map(WorkerAddress::getWorker).toList())
         .addAllMissing(missing.values().stream().flatMap(List::stream).distinct().toList())

@@ -11,31 +11,40 @@ import static dev.freezeframe.integration.RemoteExecutionClient.createWrite;
 import static dev.freezeframe.integration.RemoteExecutionClient.formatDigest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.freezeframe.api.MediaTypes;
 import dev.freezeframe.api.breakpoint.BreakpointRequest;
 import dev.freezeframe.api.cluster.UserRole;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.bazel.wire.ByteStreams;
 import dev.freezeframe.bazel.wire.Reapi;
 import dev.freezeframe.bazel.wire.Rpc;
+import dev.freezeframe.client.ApiCall;
 import dev.freezeframe.client.TokenClient;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.integration.RemoteExecutionClient.Call;
+import dev.freezeframe.protocol.Digest;
+import dev.freezeframe.protocol.DigestList;
+import dev.freezeframe.protocol.UploadPlan;
+import dev.freezeframe.protocol.WorkerIdList;
 import io.grpc.Status;
 import io.grpc.Status.Code;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -395,6 +404,63 @@ class RemoteExecutionIT {
   }
 
   @Test
+  void changeInGdbIsDiscardedOutsideADebugSession() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+
+    Reapi.ExecuteResponse response = changeAnswerInGdb(createAnswerAction(probe), probe);
+
+    assertThat(client.readFirstOutput(response)).isEqualTo("0");
+    assertThat(probe.listStartedAttempts("answer")).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void changeInGdbInADebugSessionIsNotCached() throws IOException {
+    TaskProbe probe = cluster.createProbe();
+    Reapi.Action.Builder action = createAnswerAction(probe);
+
+    Reapi.ExecuteResponse response = changeAnswerInGdb(addDebugSession(action), probe);
+
+    assertThat(client.readFirstOutput(response)).isEqualTo("42");
+    RemoteExecutionClient later = gateway.createClient(token);
+    assertThat(later.readFirstOutput(later.executeAction(action))).isEqualTo("0");
+  }
+
+  /** The action's only process writes its variable {@code answer} once the gate is open. */
+  private Reapi.Action.Builder createAnswerAction(TaskProbe probe) {
+    String script =
+        """
+        cat >tool.c <<EOF
+        #include <stdio.h>
+        #include <unistd.h>
+        int answer = 0;
+        int main(void) {
+          FILE *started = fopen("$PROBE/started", "w");
+          fputs("yes\\n", started);
+          fclose(started);
+          while (access("$PROBE/end.gate", F_OK)) usleep(20000);
+          fprintf(fopen("out", "w"), "%d", answer);
+        }
+        EOF
+        cc -g tool.c -o tool && exec ./tool""";
+    return createAction("FREEZEFRAME_TASK=answer; " + probe.createCommand(script));
+  }
+
+  private Reapi.ExecuteResponse changeAnswerInGdb(Reapi.Action.Builder action, TaskProbe probe)
+      throws IOException {
+    Call execution = client.startExecution(action);
+    probe.waitForLines("started", 1);
+    TestRun run = findRun(client);
+    run.pause();
+    cluster
+        .getCli()
+        .run("gdb", run.id(), TASK, "--", "-batch", "-ex", "set var answer = 42")
+        .expectSuccess();
+    run.resume();
+    probe.openGate("end");
+    return execution.awaitExecution();
+  }
+
+  @Test
   void pausedRunAnswersLookupsAndHoldsHitsUntilItIsResumedOrCancelled() throws IOException {
     Reapi.Action.Builder cached = createAction("echo paused >out");
     gateway.createClient(token).executeAction(cached);
@@ -411,6 +477,63 @@ class RemoteExecutionIT {
     cluster.getClient().cancelRun(run.id());
 
     assertThat(endless.awaitExecution().getStatus().getMessage()).contains("cancelled");
+  }
+
+  /**
+   * A gateway needs all inputs on one pair of workers. A worker that stalls between two calls also
+   * changes the pair, so one of three outputs suffices.
+   */
+  @Test
+  void largeOutputIsStagedOnTheWorkersOfItsPlacementKey() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      Reapi.Digest output =
+          client
+              .executeAction(createAction("yes " + index + " | head -c 17M >out"))
+              .getResult()
+              .getOutputFiles(0)
+              .getDigest();
+      if (isStagedOnOtherWorkersThanItsHolders(output)) {
+        return;
+      }
+    }
+    fail("each output was staged on other workers than the other inputs of its placement key");
+  }
+
+  private static boolean isStagedOnOtherWorkersThanItsHolders(Reapi.Digest output)
+      throws IOException {
+    Digest digest =
+        Digest.newBuilder()
+            .setSha256(ByteString.fromHex(output.getHash()))
+            .setSizeBytes(output.getSizeBytes())
+            .build();
+    List<String> holders =
+        WorkerIdList.parseFrom(sendMessage(ApiCall.post("/v1/blobs/locate"), digest))
+            .getWorkersList();
+    for (int key = 0; key < 100; key++) {
+      Set<String> ranked = stageBlobs(key, List.of());
+      if (!holders.containsAll(ranked)) {
+        return stageBlobs(key, List.of(digest)).equals(ranked);
+      }
+    }
+    return false;
+  }
+
+  /** Returns the workers of the plan. */
+  private static Set<String> stageBlobs(int placementKey, List<Digest> digests) throws IOException {
+    byte[] reply =
+        sendMessage(
+            ApiCall.post("/v1/blobs/stage")
+                .withQuery("key", placementKey)
+                .withServerWait(Duration.ofMinutes(1)),
+            DigestList.newBuilder().addAllDigests(digests).build());
+    return Set.copyOf(UploadPlan.parseFrom(reply).getWorkersList());
+  }
+
+  private static byte[] sendMessage(ApiCall call, MessageLite request) {
+    return cluster
+        .getClient()
+        .getConnection()
+        .send(call.withBody(MediaTypes.PROTOBUF, request.toByteArray()));
   }
 
   /** Runs last, because a result on a worker that has just failed is no cache hit. */
