@@ -78,8 +78,27 @@ output base and default local cluster. The machine had 32 AMD EPYC vCPUs, and ra
 The builds that ended passed all tests, in 1.07 times the mean of the local ones; 1.15 is required. The limit, local Bazel's CPU time over eight cores, is 221 s. Of the additional 290 s of CPU time,
 the leader took 75 to 82, the followers 55 to 58, the workers 129 to 150 and Bazel itself 30. An action spent 70 ms on its inputs and 30 ms on its save.
 
-**The cause of the four stalls is unknown**, and their logs were not kept. Each used 800 to 1,200 s more CPU time than a whole build, which suggests that about one core was spinning.
-Three synchronization tests, among them `mutex_test` with its timeout of 900 s, passed on a temporary cluster. The next step is a whole build on one, with `tasks` and thread dumps at the stall.
+### The stalls
+
+The four logs were not kept. The first new build on a temporary cluster stalled too, with 181 tests passed. All 991 tasks had succeeded, and thread dumps showed the ten shards of
+`btree_test` in the gateway's upload of their inputs. It was a livelock:
+
+1. The gateway keeps all inputs on one pair of workers. When a plan named another pair, it discarded what it knew and tried again, without a delay or a limit.
+2. The leader's plan depended on the request. To spare a Ninja project its upload, it prefers a worker that has at least 16 MiB more of the blobs.
+3. The test's binary of 46 MB was on workers 3 and 4. The stalled cluster planned workers 1 and 3 without it, and 3 and 4 with it. So the shard that transferred the binary got one pair,
+   the other shards got the other pair sooner, and each round started again.
+
+It needs a large output with exactly one holder in the pair, and concurrent consumers. The kind of cluster does not matter. Tests that spin under `SCHED_IDLE`, such as `mutex_test`,
+were the wrong guess: the workers spent the CPU time while the gateway repeated its requests.
+
+| Option | Verdict |
+| --- | --- |
+| A gateway's plan ignores who has the blobs | Chosen. It removes this cause. A new worker that enters the pair gets the inputs again. |
+| Another pair counts as a failure: a delay, a new placement key at the third, and an error after 45 s | Chosen too. A worker with space for only the smaller request would cause the same livelock. |
+| The gateway names its pair in each request | Not built. The leader could no longer avoid a drained or full worker. |
+
+Six outputs of 20 MiB with ten consumers each reproduce it with Bazel. On eight busy cores, three builds had not ended after 70 s, and with both changes they took 24, 19 and 16 s, the cluster's start included.
+Each change has a test that fails without it; neither was timed alone.
 
 ## Other checks with Bazel 7.7.1
 
@@ -88,6 +107,7 @@ Three synchronization tests, among them `mutex_test` with its timeout of 900 s, 
 | A pause of 30.5 minutes with a genrule and a test of 60 s timeout in flight, `--remote_retries=0`, through a private and a shared gateway | Both builds passed, and each action started once. The test's own clock showed 2 and 5 s. |
 | A worker killed among 8 frozen compiles; two failed links; the leader killed during `restart --env` | The build passed. The next one failed at the same links. |
 | `restart --source` of a compile and `--command` of a test, with a disk cache | The tests failed again in the next remote build, and in a local one after `shutdown`. |
+| `set var` in `freezeframe gdb`, with the tests' client instead of Bazel | It counts as `exec`. The action executes again, or in a debug session its result is delivered and not cached. |
 | Plain `bazel --disk_cache` after any remote build | It can fail once, on an output that Bazel has not downloaded. |
 
 These are from eight cores of a machine with a load average of 80 to 250, so only the CPU times are reliable.
