@@ -92,6 +92,24 @@ Profiles on eight loaded cores with 1,000 workers found three causes.
 
 On the loaded cores the leader's I/O threads waited for a CPU six times as long as they ran, so those runs cannot show what the urgent queue gains: p50 67 and 54 ms, p99 387 and 317 ms, and 10,843 and 8,480 completions per second, one run each.
 
+### After the changes
+
+The same `farm` load on another machine with 32 cores, in alternating runs. Both sides have the first two changes. The host withheld hundreds of CPU seconds in the first pair, about 100 in the second and almost none in the third.
+
+| | Without the urgent queue | With it |
+| --- | --- | --- |
+| A small run's command, p50, ms | 58, 41, 34 | 31, 25, 21 |
+| p99 | 306, 200, 204 | 140, 137, 113 |
+| Maximum | 792, 639, 392 | 312, 290, 194 |
+| Completions per second | 9,682, 11,522, 14,977 | 10,248, 11,683, 14,756 |
+
+The urgent queue halves the slowest command and costs no throughput. The first two changes were not timed apart, and only against the other machine: the p99 fell from 551 ms, and `coordinator`, which has one run and so few deadlock searches,
+rose from about 6,200 to 13,251 completions per second in one run. That is still below the third release, and the rest of the gap has not been profiled.
+
+**A wrong guess:** the search for deadlocks was expected to limit the farm's throughput, which hardly changed. The host's contention hides any small gain. `farm --runs 600` was cut off again, after 210 s on the contended host, which at 10,000 completions per second it would need.
+
+With four real workers, `submit --submissions 3` took 1,056 ms at the median and at most 2,150 ms until the first task started.
+
 ### The restart
 
 One replica with 960,000 tasks, a snapshot of 220 MB and 123 MB of log on disk took 13.7 s until it led, at a load of 290. Its profile is flat: 3.1 s of collection pauses, 3.1 s of CPU time on the control thread (a quarter for the snapshot's indexes, the rest for the log),
