@@ -13,6 +13,9 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - An edge may undo an independent edge's `chmod` of a directory. A header that becomes a generated output may get no order.
 - A `receive` may time out behind a cache lookup on a silent holder, a peer's stalled disk, or another user's paused run, or with a timeout of 0 under `step`.
 - A sender that a pause reruns probably loses to a watchdog task that has kept its progress.
+- A [signal breakpoint](signal-breakpoint.md) that is set on a running task that has never been paused can refuse that task's own tracer, and a resulting success still counts. That is from reading.
+- At a load of 280, one run of `RandomCgroupFaultsIT` had four superseded attempts each write one heartbeat after their replacements had started. The [likely cause](virtual-time.md#false-reruns-in-the-fault-tests) is fixed:
+  since 2d91ec4f, `watchdog.sh` reads `status` instead of `stat`. The failure was not reproduced, and why the worker's own kill had no effect for 5 s is unexplained.
 - A failure that the coordinator makes final hits no failure breakpoint.
 - If the `fsync` of a pinned blob fails at one start of a worker, a second start may count it as durable before the scrubber has copied it.
 
@@ -25,6 +28,9 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - A worker that repeatedly goes silent may keep rerunning a cycle of channels.
 - At a load of 200 on 32 cores, `RandomFaultsIT` reported two reruns of tasks that had acted on a stop late, and `F2RacingClientsIT` reported held calls after elections that no fault had caused.
   The holds were narrowed afterwards, but which one had fired is unknown.
+- Without namespaces, an orphan that a signal breakpoint traces and that has overwritten its `RLIMIT_LOCKS` probably keeps a freeze partial.
+- A gdb that is inside its `shell` command ignores SIGTERM, and so [delays a pause by 10 s](gdb-session.md).
+- `gdb` on a task of a dead worker prints a raw `finishConnect` error.
 - Memory has no complete budget for inbound channels on a worker.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.
 
@@ -33,11 +39,9 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 These come from reading, or from one observation, and have no test yet.
 
 - A bystander on the channel cycle of a task that kills its workers can reach ten crashes too, and be blamed.
-- Steady appends with sources can make `restart --source` fail with a conflict. Appends ignore the retention quota.
+- Steady appends with sources can make `restart --source` fail with a conflict.
 - `cut_replicated` can lag a holder's death by about 5 s.
 - With the signal fallback alone, a tight loop of SIGSTOP and SIGCONT saw one wrong wait status in 82 stops. Whether that attempt runs again is unknown.
-- With the unfinished virtual time, about one confirmed stop in 2,000 missed a process whose secondary thread called `execve` while its main thread was in a trapped `stat`.
-  Observed tasks have trapped calls too, and nobody has tried that with them.
 - The fault checker does not excuse a blocked write that completes inside a freeze.
 - After a build on a machine without `ninja`, installing it and running it before `freezeframe ninja` patches a source twice.
 - A Ninja build compares workers' programs, headers and libraries, but not their configuration and data files. Nothing was tried.
@@ -57,7 +61,7 @@ for the rest of the attempt. That was not reproduced, and nothing was changed. V
 
 ## After virtual time
 
-- At a load of 270, `RandomCgroupFaultsIT` once reported lost artifacts. One copy was corrupted, and the other holder's restart outlasted its fence, so short producers rightly ran again. The checker does not know that rule.
+- At a load of 270, `RandomCgroupFaultsIT` once reported lost artifacts. One copy was corrupted, and the other holder's restart outlasted its fence, so short producers rightly ran again. The P5 checker does not know that rule, and flags the rerun.
 - A stop that stays unconfirmed only because a thread lacks a CPU discards nothing, although the task's other threads are held meanwhile with their clocks running. One of them could miss a deadline.
 - `RootObservationTest#signalStillEndsTheOpenOfAFifo` failed once under load, in an import after its timer had started. glibc's `opendir` sets the call's number three instructions before `syscall`, so the call
   cannot be restarted, and a worker would run the attempt again without the filter. The test now imports first.
