@@ -74,5 +74,5 @@ These come from reading or from one observation, and have no test.
 - `ResultWaits` ignores `onManyTasksChanged`, which can only prolong a wait. The simulator creates a new cache for each request, so none of its tasks waits for an identical one.
 - A temporary change let them wait: 894 seeds of `--reuse` with 1,761 waits had no wrong result and no stall. In one, with `--speculation`, a revision of the plan superseded a succeeded task that had observations, and the checker knew no cause. It was not found.
 - `RepeatedOutputsIT` counts stored blobs exactly. A holder that is suspect for a slow ping, or a save that changes its peer, would add one.
-- In `RemoteExecutionIT#pausedRunAnswersLookups...`, the cancellation can precede the append of the second action. `IdenticalActionsIT` counts processes, so a duplicate of its cacheable task would fail it.
+- `IdenticalActionsIT` counts processes, so a duplicate of its cacheable task would fail it.
 - The known issue in `ThreadedTaskIT#ignoredSigchldFailsNoWaitAfterAResume` needs one of 500 races, so it could pass by chance.

@@ -474,6 +474,11 @@ class RemoteExecutionIT {
     assertThat(hit.isDone()).isFalse();
     run.resumeThroughApi();
     assertThat(hit.awaitExecution().getCachedResult()).isTrue();
+    Polling.waitUntil(
+        "the endless task",
+        () ->
+            run.listTasks().values().stream()
+                .anyMatch(task -> task.path("state").asText().equals("running")));
     cluster.getClient().cancelRun(run.id());
 
     assertThat(endless.awaitExecution().getStatus().getMessage()).contains("cancelled");
