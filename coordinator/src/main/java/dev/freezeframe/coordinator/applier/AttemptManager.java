@@ -324,8 +324,12 @@ public final class AttemptManager {
           .addKeyValue("cause", result.getTermination().getCause())
           .addKeyValue("message", result.getTermination().getMessage())
           .log("retrying a task");
-      Supersession.supersedeForReplay(
-          run, List.of(task), AttemptState.SupersessionCause.RETRIED, cluster);
+      var cause = AttemptState.SupersessionCause.RETRIED;
+      if (result.getTermination().getBlockedByReceivers()) {
+        Supersession.supersedeWithConsumers(run, List.of(task), cause, cluster);
+      } else {
+        Supersession.supersedeForReplay(run, List.of(task), cause, cluster);
+      }
       return;
     }
     Replays.endReplay(run, task, /* hasSucceeded= */ false, cluster);

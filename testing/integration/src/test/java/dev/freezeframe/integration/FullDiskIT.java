@@ -118,6 +118,40 @@ class FullDiskIT {
   }
 
   @Test
+  void receiverGivesUpTheSpaceThatItsSenderLacks() {
+    TestWorkflow workflow = cluster.createWorkflow();
+    workflow
+        .addTask(
+            "sender",
+            probe.createCommand(
+                """
+                if [ $FREEZEFRAME_ATTEMPT = 1 ]; then wait_for_gate allocate; fallocate -l 1G filler || exit; fi
+                python3 -c 'import freezeframe; freezeframe.connect().send("receiver", b"x")'
+                """))
+        .sendsTo("receiver");
+    workflow.addTask(
+        "receiver",
+        probe.createCommand(
+            """
+            [ $FREEZEFRAME_ATTEMPT != 1 ] || fallocate -l $(($(df -k --output=avail . | tail -1) / 3))K filler
+            python3 -c 'import freezeframe; freezeframe.connect().receive()'
+            """));
+    TestRun run = workflow.submit();
+    waitUntil(
+        "the receiver waits for a message",
+        () -> run.getTask("receiver").path("waiting_on").asText().equals("receive"));
+
+    probe.openGate("allocate");
+
+    // The sender's messages cannot be saved without a second machine.
+    waitUntil(
+        "the receiver has succeeded",
+        () -> run.getTask("receiver").path("state").asText().equals("succeeded"));
+    assertThat(probe.listStartedAttempts("receiver")).containsExactly(1, 2);
+    run.runJson("cancel");
+  }
+
+  @Test
   void retriesAReportedErrorThatNoCheckCouldHaveSeen() {
     submitFirstAttemptScript("fallocate -l 1G filler").waitUntilSucceeded();
 

@@ -259,7 +259,7 @@ final class DiskContention {
     int deadlockCount = deadlockCounts.merge(attempt.getRun(), 1, Integer::sum);
     trimOldest(deadlockCounts);
     return deadlockCount < MAX_DEADLOCK_COUNT
-        ? termination.build()
+        ? termination.setBlockedByReceivers(true).build()
         : failAttempt(attempt, termination);
   }
 
