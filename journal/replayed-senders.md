@@ -71,6 +71,19 @@ after about 15 of 40 rounds. One run each.
 
 The wall time is the same, because these tasks advance in lockstep and the replay takes as long as the original. The gain is the work of the others.
 
+`all-live --scale 0.04 --repeatable-messages --heartbeat-rate 1` has 1,202 tasks. It ran on 12 workers that shared 8 cores, with a load of about 150 on the machine's 32, and the first SIGKILL came 15 s after all tasks
+had started. One run each, and the benchmark verified every channel. The previous release reran 1,201 tasks in the first case.
+
+| Killed | Tasks lost | Tasks that ran again | From the first kill until no replay was awaited |
+| --- | --- | --- | --- |
+| One worker | 101 | 101 | 30 s, of which 15 s until the fence |
+| A second one 18 s later, while 152 channels awaited replays | 201 | 201 | 50 s |
+
+| Freeze of 600 tasks on 6 workers, 100 pauses, loads of 52 to 109, alternating | p50 | p99 |
+| --- | --- | --- |
+| Without replays, three runs | 51, 29, 32 ms | 155, 90, 96 ms |
+| With them, two runs | 28, 31 ms | 118, 83 ms |
+
 | Simulated | Result |
 | --- | --- |
 | Random deterministic graphs with cycles and fan-in, and one or two workers that crash together or up to 6 s apart | In 4,000 seeds only their own tasks run again |
@@ -86,7 +99,7 @@ The wall time is the same, because these tasks advance in lockstep and the repla
 
 ## Costs
 
-- A task with a history sends one more frame for each frame of messages. The message rates have not been measured since.
+- A task with a history sends two more frames for each frame of messages. The message rates have not been measured since. `TaskApiIT` would show that cost, because its two tasks form a cycle.
 - Each delivered message is checksummed.
 - A sender that differs runs until that shows, and on a cycle it then runs a third time.
 - The timeouts of the tasks downstream stand still for as long as the lost attempt had run, unless the replay ends earlier.
