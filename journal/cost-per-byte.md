@@ -33,6 +33,21 @@ The next measurement should therefore be a kernel profile on one such machine, a
 
 **Wrong guess:** that the worker's own overhead dominates, since the first profile had 1.5 s in the tracer and 4.2 s in the compiler. It had begun during the warm-up of the freeze.
 
+## With the full load of each worker
+
+`benchmarks/overhead nightly 120 100 --duration-estimates` (12 GB) on eight one-slot workers with two machine IDs, on a new, otherwise idle VM with 32 AMD EPYC vCPUs. Three runs, each on a new cluster and under `perf` at 99 Hz.
+The disk had no room for more machines. With two, every input has a copy on its consumer's machine, so a byte crossed loopback only 1.09 times.
+
+| Per GB of output | First run | Second | Third |
+| --- | --- | --- | --- |
+| Workers' CPU s | 8.77 | 7.01 | 6.53 |
+| Of that in the kernel | 4.88 | 2.81 | 2.62 |
+| In `pwrite` | 2.55 | 0.64 | |
+| GB that reached the disk | 2.05 | 2.05 | 2.05 |
+
+The first run's excess is the copy into pages that the VM had presumably never touched, 1.9 s per GB. **So memory that a host has to supply is a second candidate for the gap**, if it takes pages back during a build.
+With four workers on a machine the MAC cost 0.45 s per GB beside 0.62 for SHA-256, which is about five passes. One of them verifies the links between the stores, so the second option below is worth about 0.15.
+
 ## Options
 
 | Option | s per GB of output | Outcome |

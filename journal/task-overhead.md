@@ -92,6 +92,17 @@ Milliseconds per hop in a chain of 400 trivial tasks, after one of 700, on a def
 
 The other cores had a load average of 80 to 190, which about doubles these times, and the third pair did not finish in time.
 
+The same code with and without this rule, on four cores of an idle VM with start-up caches, alternated. The figures are from the second round of `benchmarks/overhead chain 300` and `tasks 5000`, and include the start of the client.
+
+| Milliseconds | Without | With |
+| --- | --- | --- |
+| Wall time per hop | 16.6, 15.5, 16.0 | 15.7, 13.8, 12.6 |
+| Workers' CPU time per hop | 10.7, 9.8, 9.9 | 9.4, 8.3, 7.2 |
+| Wall time per independent task | 2.72, 2.89, 2.86 | 3.27, 2.95, 2.72 |
+
+Each run with the rule followed a nightly of 12 GB on that VM. Ray, measured earlier on another VM, took 1.44 ms per independent task, and 4.3 ms per hop as timed inside its tasks.
+**Both targets are still missed**: about 2 times Ray where 1 is required, and about 3 times where 1.5 is.
+
 An [early start](early-starts.md) for small outputs would also hide the save. It was rejected, because every task could then run on inputs that a crash takes back.
 Small outputs inside the result's record would need no save and no fetch, but a cluster with one coordinator would then keep them on one machine.
 
