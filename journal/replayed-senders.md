@@ -103,3 +103,9 @@ had started. One run each, and the benchmark verified every channel. The previou
 - Each delivered message is checksummed.
 - A sender that differs runs until that shows, and on a cycle it then runs a third time.
 - The timeouts of the tasks downstream stand still for as long as the lost attempt had run, unless the replay ends earlier.
+
+## A regression: a receiver that holds its sender's disk space
+
+A sender that lacks disk space, while tasks of its run hold it and wait for messages, is meant to start first the next time. That relied on its loss superseding its receivers.
+With replays they stayed, so the sender waited twice for a minute and failed, also where it could have succeeded. A cycle that cannot fit failed after 145 s instead of 77.
+The worker now marks such a loss (`Termination.blocked_by_receivers`), and it gets no replay. `FullDiskIT#receiverGivesUpTheSpaceThatItsSenderLacks` is its test.
