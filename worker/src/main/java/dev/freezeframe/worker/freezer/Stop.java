@@ -7,6 +7,7 @@ import dev.freezeframe.worker.tracer.StoppedTask;
 import dev.freezeframe.worker.tracer.TaskThread;
 import dev.freezeframe.worker.tracer.Tracee;
 import dev.freezeframe.worker.tracer.TraceeSet;
+import dev.freezeframe.worker.tracer.TracerThread;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +124,10 @@ final class Stop {
       scanned = true;
       tracees.listTracees().forEach(Tracee::interrupt);
       tree.scanTree();
+      if (TracerThread.IS_SHARED) {
+        // The other tasks are seized while these threads trap.
+        return Progress.ADVANCING;
+      }
     }
     boolean waited = waitForTraps();
     boolean stopped = examineThreads();

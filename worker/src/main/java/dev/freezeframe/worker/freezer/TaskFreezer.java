@@ -5,6 +5,7 @@ import dev.freezeframe.worker.freezer.Debuggers.Debugger;
 import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ProcessTreeReader;
+import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.tracer.StopHooks;
 import dev.freezeframe.worker.tracer.StoppedTask;
 import dev.freezeframe.worker.tracer.TaskThread;
@@ -65,7 +66,8 @@ public final class TaskFreezer implements Closeable {
   private final RootSource rootSource;
   private final Optional<CgroupFreezer> cgroup;
   private final StopHooks hooks;
-  private final TracerThread thread = new TracerThread(this::pollTracees, this::notifyClose);
+  private final TracerThread thread =
+      new TracerThread(this::pollTracees, this::tryReapTracees, this::notifyClose);
   private final TraceeSet tracees;
   private volatile Optional<Stop> currentStop = Optional.empty();
 
@@ -132,6 +134,12 @@ public final class TaskFreezer implements Closeable {
   /** A stop request that waits for the tracer thread cancels the steps of a thaw before it. */
   private boolean isThawCancelled() {
     return !lastStopRequest.isDone();
+  }
+
+  private boolean tryReapTracees() {
+    tracees.pollEvents();
+    tracees.listTracees().forEach(tracee -> Signal.KILL.sendToPid(tracee.getThread().pid()));
+    return tracees.isEmpty();
   }
 
   private void notifyClose() {

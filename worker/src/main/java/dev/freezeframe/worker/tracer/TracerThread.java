@@ -1,10 +1,15 @@
 package dev.freezeframe.worker.tracer;
 
 import dev.freezeframe.worker.linux.ThreadPriority;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -19,14 +24,42 @@ public final class TracerThread implements AutoCloseable {
     long pollTracees();
   }
 
+  /**
+   * A prototype in which one thread traces all sandboxes of the worker, which saves a wake-up per
+   * task and step. It is off because a seize or an injected call that blocks then delays every
+   * task. Turn it on only to measure. See journal/stop-cost.md.
+   */
+  public static final boolean IS_SHARED = Boolean.getBoolean("freezeframe.sharedTracer");
+
+  private static final Duration REAP_INTERVAL = Duration.ofMillis(1);
+  private static final ScheduledThreadPoolExecutor SHARED_THREAD =
+      new ScheduledThreadPoolExecutor(
+          1, ThreadPriority.TASK_PATH.createThreadFactory("sandbox-tracer"));
+
+  static {
+    SHARED_THREAD.setRemoveOnCancelPolicy(true);
+  }
+
+  private final BooleanSupplier reaper;
+  private final AtomicBoolean hasQueuedTurn = new AtomicBoolean();
+
+  /** Only the shared thread uses these. */
+  private Future<?> nextPoll = CompletableFuture.completedFuture(true);
+
+  private boolean hasFinished;
+
   private final Poller poller;
   private final Runnable closeListener;
   private final BlockingQueue<Runnable> requests = new LinkedBlockingQueue<>();
   private volatile boolean closed;
   private boolean started;
 
-  /** {@code closeListener} is the last action of a thread that has started. */
-  public TracerThread(Poller poller, Runnable closeListener) {
+  /**
+   * @param reaper kills the tracees in place of the thread's exit, and returns whether all are gone
+   * @param closeListener is the last action of a thread that has started
+   */
+  public TracerThread(Poller poller, BooleanSupplier reaper, Runnable closeListener) {
+    this.reaper = reaper;
     this.closeListener = closeListener;
     this.poller = poller;
   }
@@ -39,6 +72,7 @@ public final class TracerThread implements AutoCloseable {
     if (closed) {
       return CompletableFuture.completedFuture(closedResult);
     }
+    started |= IS_SHARED;
     if (!started) {
       try {
         ThreadPriority.TASK_PATH
@@ -51,7 +85,8 @@ public final class TracerThread implements AutoCloseable {
       }
       started = true;
     }
-    return CompletableFuture.supplyAsync(() -> closed ? closedResult : action.get(), requests::add);
+    return CompletableFuture.supplyAsync(
+        () -> closed ? closedResult : action.get(), this::addRequest);
   }
 
   /** Returns whether a request waits for the thread, or it is to exit. */
@@ -62,7 +97,47 @@ public final class TracerThread implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    requests.add(() -> {});
+    addRequest(() -> {});
+  }
+
+  private void addRequest(Runnable request) {
+    requests.add(request);
+    if (IS_SHARED && started) {
+      queueTurn();
+    }
+  }
+
+  private void queueTurn() {
+    if (!hasQueuedTurn.getAndSet(true)) {
+      SHARED_THREAD.execute(this::runTurn);
+    }
+  }
+
+  /** One iteration of {@link #runRequests}, after which the other sandboxes have their turns. */
+  private void runTurn() {
+    hasQueuedTurn.set(false);
+    nextPoll.cancel(false);
+    Runnable request = requests.poll();
+    if (request != null) {
+      request.run();
+    }
+    long delayNanos = closed ? finishTracing() : poller.pollTracees();
+    if (delayNanos == 0 || !requests.isEmpty()) {
+      queueTurn();
+    } else if (delayNanos != Long.MAX_VALUE) {
+      nextPoll = SHARED_THREAD.schedule(this::queueTurn, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private long finishTracing() {
+    if (!reaper.getAsBoolean()) {
+      return REAP_INTERVAL.toNanos();
+    }
+    if (!hasFinished) {
+      hasFinished = true;
+      closeListener.run();
+    }
+    return Long.MAX_VALUE;
   }
 
   private void runRequests() {
