@@ -17,7 +17,7 @@ Pauses follow a resume by 0 to 100 ms in this benchmark, so most of them also wa
 
 So ptrace costs no more than a signal, and **a tracer thread per task costs more than everything else**. With the two commits, the limit is about 35 ms for this design, and 23 ms with a shared tracer.
 
-**Wrong guess.** On eight cores of a busy machine the two columns were equal (28 and 23 ms), so the shared tracer was not built. The idle machine was measured only after the changes below.
+**Wrong guess.** On eight cores of a busy machine the two columns were equal (28 and 23 ms), so the shared tracer was not built at first. The idle machine was measured only after the changes below.
 
 ## Where the time goes
 
@@ -75,11 +75,32 @@ about 0.8 ms per process, which a freeze of 2 s would hide.
 `benchmarks/make-after-pause` on eight idle cores gave 1,547 and 1,543 ms against 1,189 and 1,181 for C files of 120 ms: **30% slower, where 10% is required.** C++ files of 600 ms gave 1,222 and 1,353 against 1,236 and 1,197.
 The worker spends 2.6 ms per compile, with a flat profile: a fifth each in patching `stat` sites and in receiving calls, and a sixth each in execs and in waiting.
 
+## A prototype with one tracer thread per worker
+
+`FREEZEFRAME_JAVA_OPTIONS=-Dfreezeframe.sharedTracer=true` gives the sandboxes turns on one thread, and ends a stop's first turn after the seizures. The idle 32 vCPUs, 100 pauses, three alternating runs, all checks passed:
+
+| Milliseconds | A thread per task, 093e600a | Shared, b2a01930 |
+| --- | --- | --- |
+| Freeze, p50 | 94, 96, 91 | 69, 63, 63 |
+| Freeze, p99 | 196, 207, 147 | 144, 124, 130 |
+| The second pause | 138, under 121, 150 | **373, 400, 345** |
+| The slowest after the third pause | 196, 332, 142 | 92, 98, 125 |
+| Until the slowest worker has the pause, p99 | 74, 73, 68 | 18, 20, 21 |
+| CPU seconds of the whole benchmark | 1,177, 1,147, 1,123 | 982, 943, 935 |
+
+It gains a third, and most of the tail, but still misses 80 ms. The second pause presumably waits for the activation of virtual time, whose injected calls now run one after another.
+The slowest confirmation still takes 40 ms, against 14 in C. Only `FreezerTest`, `InspectionCacheTest` and `StatSitesTest` have run with it. Before it can be the default:
+
+- A seize that waits for an exec, an injected call, a single step, a handover to a debugger and a thaw's wait for a seizure each block all tasks. A held thread can change its tracer only through
+  a signal stop or by being parked, as in `RetainedThreads`. So the shared thread may be best used for tasks that were simple at their last stop, with a thread of their own for the others.
+- A stop has to overtake the queued turns of thaws and activations, and a task with 8,000 threads has to yield within its turn.
+- A signal breakpoint waits on the tracer thread, and has not been adapted.
+- A sandbox's tracees are killed by PID instead of by the thread's exit, which needs a review for reused PIDs and for a frozen cgroup.
+
 ## Not built
 
 | Option | Why not |
 | --- | --- |
-| One tracer thread per worker | The largest remaining gain. A seize blocks during an exec, and an injected call until its thread has a CPU, so each needs a way to leave the shared thread. |
 | The tracer reports to the control thread, without the supervisor | It saves one of six wake-ups. But the watchdog's exemption would follow the acknowledgement, and a worker that stalls in between would lose a frozen task. |
 | The control thread wakes the tracer too | The confirmation still needs the supervisor, so the slower of the two wake-ups remains. |
 | No relay | The leader would send four times as many frames. The bare broadcast [misses 200 ms](full-size.md) on those machines too, and neither this nor the two above could be measured without them. |
