@@ -27,7 +27,7 @@ which leaves a mean of 8 seeds uncertain by about 3 s, and one of 16 by about 2 
 
 ## Why the last ones are last
 
-**The compile that waited 84 s was in the right order.** Estimates include transfers, priorities include everything downstream, and locality played no part. The 17,000 producers of the wide link all have priorities just above 21 s,
+**The compile that waited 84 s was presumably in the right order.** Its name was not recorded, so this is the model's explanation. Estimates include transfers, priorities include everything downstream, and a compile has no locality. The 17,000 producers of the wide link all have priorities just above 21 s,
 so every chain with a lower one starts behind them: in the model's seed 1 at 82 to 84 s. Such a chain needs about 20 s by its estimates. There are hundreds, and the end is set by the unluckiest, which took 56 s in the measured run.
 Lowering the wide link's priority only makes it last instead.
 
@@ -51,7 +51,10 @@ Seconds, as mean / maximum of 16 seeds, without faults.
 
 **The required 12 s are missed, and no change shows a gain by itself.** The last three are for slow machines. With 1% of them, one that had been idle for 30 s got a test, and ran it for 115 s without being busy enough to be measured.
 
-The nice value is the kernel's weight of 3. The JVM's and the freeze's threads are at -15, and so stay ahead. Its effect on the freeze was not measured.
+The nice value is the kernel's weight of 3. The JVM's and the freeze's threads are at -15, and so stay ahead. Its effect on real machines, and on the freeze, was not measured.
+
+With 1% of the machines five times slower and 5% preempted at 50 s, 16 builds took 130.9 / 157.5 s: **1.09 times** the mean without faults, where 1.3 is required. The model's workers exit within seconds of SIGTERM.
+In 8 of those builds, the choice of peers was worth 5 s (139.5 against 134.5), which is near the noise.
 
 ## What failed
 

@@ -57,6 +57,8 @@ for the rest of the attempt. That was not reproduced, and nothing was changed. V
 
 ## After virtual time
 
+- At a load of 270, `RandomCgroupFaultsIT` once reported lost artifacts. One copy was corrupted, and the other holder's restart outlasted its fence, so short producers rightly ran again. The checker does not know that rule.
+- In one simulated seed, the handover of two workers that left together ended only by its timeout. The cause was not examined.
 - A stop that stays unconfirmed only because a thread lacks a CPU discards nothing, although the task's other threads are held meanwhile with their clocks running. One of them could miss a deadline.
 - The simulator's `TimeoutChecker` forgets a poller's wait at any other reply, so it cannot fail for one that sends between polls; the check that it replaced could.
 - `RootObservationTest#signalStillEndsTheOpenOfAFifo` failed once under load, in an import after its timer had started. glibc's `opendir` sets the call's number three instructions before `syscall`, so the call

@@ -49,6 +49,19 @@ At 30 s one task still waited for its input; why the rest took 10 s was not exam
 The stopped worker cost nothing measurable on either side, and still ran 13 tasks, since the backlog was long.
 Nothing here has been measured on many machines, so the thresholds for slow machines are guesses from the run on 496.
 
+## Losing a third, again
+
+SIGKILL for 4 of 12 one-slot workers at 40%, on 8 shared cores at a load of 100 to 310 on 32. Seconds, one value for each seed.
+
+| Build | Without | With | Ratio |
+| --- | --- | --- | --- |
+| The nightly with 600 tasks, which the cores limit | 46.1, 34.6, 32.5 | 45.3, 50.5, 32.5 | 1.0, 1.5, 1.0 |
+| 200 tasks that sleep, which the slots limit | 19.0, 18.3, 20.1 | 50.6, 46.2, 29.5 | **2.7, 2.5**, 1.5 |
+| Its first two seeds again | 19.6, 19.2 | 44.9, 26.9 | **2.3**, 1.4 |
+
+**The required 2 is missed whenever a needed output has lost both copies.** In the build of 44.9 s, the workers died at 9 s and were fenced at 24 s, but the producers ran again only at 35 to 41 s.
+A bundle becomes unhealthy at the fence, so `LossDetector` began its 10 s there, and counted the consumers' wait until then as work.
+
 ## Memory limits
 
 | Question | Rejected | Chosen |
