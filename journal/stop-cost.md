@@ -85,3 +85,13 @@ The worker spends 2.6 ms per compile, with a flat profile: a fifth each in patch
 | No relay | The leader would send four times as many frames. The bare broadcast [misses 200 ms](full-size.md) on those machines too, and neither this nor the two above could be measured without them. |
 | No sample for short waits | Each stop would lengthen such a wait by up to its timeout, which adds up against the task's deadlines. |
 | Smaller procfs costs through open files | 4 KiB and a descriptor for each file and thread. |
+
+## With replays and the urgent queue
+
+The same benchmark with 60 pauses on the idle 32 vCPUs, three alternating runs, all checks passed. The median gains little, and the whole benchmark needs 14% less CPU time.
+
+| Milliseconds | 222f3253 | 5bce8974 |
+| --- | --- | --- |
+| Freeze, p50 | 97, 95, 96 | 93, 95, 89 |
+| The slowest freeze | 219, 161, 149 | 167, 156, 144 |
+| CPU s of the whole benchmark | 1,088, 1,032, 1,053 | 919, 894, 904 |
