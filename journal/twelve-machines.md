@@ -74,3 +74,8 @@ Two runs each cannot show a small difference. A third was left out, to keep enou
 
 **The changes neither help nor harm here.** Twelve machines have no tail to remove. Seed 1 takes 1.43 times the limit of 56 s, against 1.75 above, but these hosts withheld 5% of the CPU time instead of 10%.
 Tasks and the kernel had 54 to 56% of the cores, the workers 17 to 19%, and the tunnel 5%. The idle 18% include the pauses, which lasted 14 to 17% of the time. So the machines are still busy, and only less CPU time per byte can shorten the build.
+
+## What the workers' CPU time consists of
+
+**Question.** On one machine, transfers use the loopback device and all workers share one page cache. Which threads and kernel paths use the workers' CPU time on separate machines, at commit 69ac3ce9?
+Twelve worker machines show that, and rehearse the scripts of the full-size run.
