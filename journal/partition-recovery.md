@@ -49,3 +49,16 @@ to the worker.
 
 Two of nine trials miss the goal of 500 ms, after partitions of 5 and 8 s. In both, confirming the stop took about 250 ms, probably
 because the surviving data connections deliver their backlog on the same core. If the leader changes during the partition, D adds 300 ms.
+
+## A queue that could not be read right after a partition
+
+`F1PartialFreezeIT` failed once: 0.2 s after the heal the run was frozen, but all three of its long queues had a page that was marked as incomplete.
+The logs showed a heal 9.6 s into the partition, and data connections that timed out 0.4 s after it, at their `TCP_USER_TIMEOUT` of 10 s. The scenario usually heals later than
+that, when the leader has already dropped its pooled connections to the isolated workers. Healing after 9.5, 9.7 and 9.9 s reproduced it in two of three runs: reads from two of the three workers failed with
+`Connection reset by peer`, because the worker's end had timed out and the leader's had not. The read of parts retried such a failure, and the read of messages did not.
+
+- **A worker's new control connection retires the replica's pooled connection to it.** A partition that can break a pooled connection has broken the control connection before, whose timeout is 2.1 s. This covers every call, also those
+  that must not be repeated, such as starting gdb. Open streams stay on the old connection. Afterwards the same three runs had no failed read, so none needed a retry.
+- **The reads of parts and of messages share one retry rule**, for a connection that breaks for another reason, or an acknowledgement that arrives through a relay first.
+
+Rejected: retiring a connection while the kernel retransmits on it. That misses an idle connection whose other end is gone, and a `connect` that is backing off.

@@ -76,9 +76,3 @@ These come from reading or from one observation, and have no test.
 - `RepeatedOutputsIT` counts stored blobs exactly. A holder that is suspect for a slow ping, or a save that changes its peer, would add one.
 - `IdenticalActionsIT` counts processes, so a duplicate of its cacheable task would fail it.
 - The known issue in `ThreadedTaskIT#ignoredSigchldFailsNoWaitAfterAResume` needs one of 500 races, so it could pass by chance.
-
-## A queue that could not be read right after a partition
-
-`F1PartialFreezeIT` failed once at 5bce8974, after passing the three preceding full runs, with no violation. The run was frozen 0.2 s after the partition had healed, and its cut counted three queues of 60,000 messages.
-None of them could be read in full, and no request failed, so each must have had a page that was marked as incomplete. Presumably the leader had not yet reconnected for reads to the workers that had been cut off.
-That is unconfirmed. Neither the test nor the system was changed.

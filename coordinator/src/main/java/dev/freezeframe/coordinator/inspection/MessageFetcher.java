@@ -135,8 +135,7 @@ final class MessageFetcher {
   /** Returns whether some worker has supplied the next messages of {@code page}. */
   private boolean readFromAnySource(ChannelState channel, Page page, long deadlineNanos) {
     long firstSequence = page.nextSequence;
-    MessagesRequest request =
-        createRequest(channel, firstSequence, page.lastSequence - firstSequence + 1);
+    MessagesRequest request = createRequest(channel);
     for (WorkerAddress source : listSources(request)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         break;
@@ -168,17 +167,15 @@ final class MessageFetcher {
         unavailable);
   }
 
-  private MessagesRequest createRequest(
-      ChannelState channel, long firstSequence, long messageCount) {
+  /** Returns a request without sequence numbers, which each call sets. */
+  private MessagesRequest createRequest(ChannelState channel) {
     MessagesRequest.Builder request =
         MessagesRequest.newBuilder()
             .setOwnerNonce(cut.getAttempt(channel.sender()).getWorker().getNonce())
             .setRange(
                 LogRange.newBuilder()
                     .setSender(cut.run().getCurrentAttempt(channel.sender()))
-                    .setReceiver(channel.receiver())
-                    .setFirstSequence(firstSequence)
-                    .setMessageCount(messageCount));
+                    .setReceiver(channel.receiver()));
     AttemptResult result = cut.getAttempt(channel.sender()).getResult();
     for (OutboundState outbound : result.getEndpoint().getOutboundList()) {
       if (outbound.getReceiver() == channel.receiver()) {
@@ -223,20 +220,41 @@ final class MessageFetcher {
     if (failedWorkers.contains(source)) {
       return;
     }
+    for (int callCount = 1; ; callCount++) {
+      try {
+        readMessages(source, request, page);
+        return;
+      } catch (IOException e) {
+        LOGGER.debug("cannot read messages from {}: {}", source.getWorker(), e.getMessage());
+        if (!(e instanceof RpcException failure)) {
+          return;
+        }
+        if (!workers.shouldRetryRead(source, failure, callCount)) {
+          if (failure.getCode() == RpcErrorCode.UNAVAILABLE
+              || failure.getCode() == RpcErrorCode.TIMEOUT) {
+            failedWorkers.add(source);
+          }
+          return;
+        }
+      }
+    }
+  }
+
+  private void readMessages(WorkerAddress source, MessagesRequest request, Page page)
+      throws IOException {
+    MessagesRequest.Builder remaining = request.toBuilder();
+    remaining
+        .getRangeBuilder()
+        .setFirstSequence(page.nextSequence)
+        .setMessageCount(page.lastSequence - page.nextSequence + 1);
     try (RpcStream stream =
-        rpc.openStream(NodeAddress.of(source), CutMethods.READ_MESSAGES, request, IDLE_TIMEOUT)) {
+        rpc.openStream(
+            NodeAddress.of(source), CutMethods.READ_MESSAGES, remaining.build(), IDLE_TIMEOUT)) {
       var input = new DataInputStream(new BufferedInputStream(stream.getInputStream()));
       while (!page.isFull()) {
         byte[] payload = new byte[input.readInt()];
         input.readFully(payload);
         page.addPayload(payload);
-      }
-    } catch (IOException e) {
-      LOGGER.debug("cannot read messages from {}: {}", source.getWorker(), e.getMessage());
-      if (e instanceof RpcException failure
-          && (failure.getCode() == RpcErrorCode.UNAVAILABLE
-              || failure.getCode() == RpcErrorCode.TIMEOUT)) {
-        failedWorkers.add(source);
       }
     }
   }

@@ -12,7 +12,6 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.CutMethods;
 import dev.freezeframe.transport.rpc.RpcClient;
-import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.Collection;
@@ -35,7 +34,6 @@ import org.slf4j.LoggerFactory;
 final class PartFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartFetcher.class);
   private static final int MAX_CONCURRENT_WORKERS = 128;
-  private static final int MAX_CALLS_PER_WORKER = 3;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   /** How long a reachable worker has before the holders of its backup are asked as well. */
@@ -255,15 +253,12 @@ final class PartFetcher {
     }
   }
 
-  /** A pooled connection can still fail because of a partition that has just healed. */
   private CutParts requestParts(WorkerAddress worker, CutPartsRequest request) throws RpcException {
     for (int callCount = 1; ; callCount++) {
       try {
         return rpc.call(NodeAddress.of(worker), CutMethods.GET_PARTS, request, CALL_TIMEOUT);
       } catch (RpcException e) {
-        if (e.getCode() != RpcErrorCode.UNAVAILABLE
-            || !workers.isReachable(worker)
-            || callCount == MAX_CALLS_PER_WORKER) {
+        if (!workers.shouldRetryRead(worker, e, callCount)) {
           throw e;
         }
       }

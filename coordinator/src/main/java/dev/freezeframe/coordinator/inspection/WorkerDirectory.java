@@ -7,6 +7,8 @@ import dev.freezeframe.protocol.WorkerAddress;
 import dev.freezeframe.protocol.WorkerId;
 import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.rpc.CutMethods;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
+import dev.freezeframe.transport.rpc.RpcException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class WorkerDirectory {
   /** Workers that have joined since a backup was made push its holder back on the ring. */
   private static final int BACKUP_CANDIDATE_COUNT = 2 * CutMethods.BACKUP_PEER_COUNT;
+
+  private static final int MAX_CALLS_PER_WORKER = 3;
 
   private final ClusterView cluster;
   private @Nullable PeerRing ring;
@@ -30,6 +34,16 @@ final class WorkerDirectory {
 
   boolean isReachable(WorkerAddress worker) {
     return cluster.reachableWorkers().contains(WorkerId.of(worker));
+  }
+
+  /**
+   * Returns whether to repeat a read from {@code worker} that has failed {@code failureCount}
+   * times. A pooled connection can still break because of a partition that has just healed.
+   */
+  boolean shouldRetryRead(WorkerAddress worker, RpcException failure, int failureCount) {
+    return failure.getCode() == RpcErrorCode.UNAVAILABLE
+        && isReachable(worker)
+        && failureCount < MAX_CALLS_PER_WORKER;
   }
 
   /** Returns whether the incarnation has been neither fenced nor replaced. */

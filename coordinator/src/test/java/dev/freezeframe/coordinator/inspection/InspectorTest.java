@@ -35,6 +35,7 @@ import dev.freezeframe.protocol.EndpointState;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.EpochReport;
 import dev.freezeframe.protocol.Identifiers;
+import dev.freezeframe.protocol.MessagesRequest;
 import dev.freezeframe.protocol.MissingAttempt;
 import dev.freezeframe.protocol.PartCopy;
 import dev.freezeframe.protocol.PauseDetails;
@@ -51,11 +52,16 @@ import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcMethod;
 import dev.freezeframe.transport.rpc.RpcStream;
 import dev.freezeframe.transport.rpc.StreamMethod;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,6 +77,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inspects a ring of tasks, each on its own worker, that have sent 5 messages and received 3. */
 class InspectorTest {
@@ -82,6 +90,10 @@ class InspectorTest {
   private final WorkflowPlan.Builder plan = WorkflowPlan.newBuilder();
   private final List<MissingTask> missingTasks = new ArrayList<>();
   private final Set<WorkerId> failingWorkers = new HashSet<>();
+
+  /** How many messages each stream from worker-0 yields before its connection breaks. */
+  private final List<Integer> streamLengths = new ArrayList<>();
+
   private final Set<String> workersWithBrokenConnection = ConcurrentHashMap.newKeySet();
   private final Acknowledgements acknowledgements = new Acknowledgements(0);
   private final List<EpochEvent> laterEvents = new ArrayList<>();
@@ -147,6 +159,22 @@ class InspectorTest {
     workersWithBrokenConnection.add("worker-1");
 
     assertThat(inspector.inspectTask(RUN, "task-1").complete()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void readsAllMessagesOfAReachableSenderWhoseConnectionBreaks(int messagesBeforeBreak)
+      throws InterruptedException {
+    streamLengths.addAll(List.of(messagesBeforeBreak, 2 - messagesBeforeBreak));
+
+    MessagePage page =
+        inspector.listMessages(
+            RUN, new Inspector.MessageQuery("task-0", "task-1", 0, 10, OptionalLong.empty()));
+
+    assertThat(page.complete()).isTrue();
+    assertThat(page.messages())
+        .extracting(message -> Base64.getDecoder().decode(message.payloadBase64())[0])
+        .containsExactly((byte) 4, (byte) 5);
   }
 
   @Test
@@ -406,7 +434,7 @@ class InspectorTest {
     };
   }
 
-  /** Every worker that answers has every part, and none has any message. */
+  /** Every worker that answers has every part. Only worker-0 can have messages. */
   private final class FakeWorkers implements RpcClient {
     @Override
     public <Q extends MessageLite, R extends MessageLite> R call(
@@ -428,7 +456,33 @@ class InspectorTest {
     public <Q extends MessageLite> RpcStream openStream(
         NodeAddress address, StreamMethod<Q> method, Q request, Duration idleTimeout)
         throws RpcException {
-      throw new RpcException(RpcErrorCode.NOT_FOUND, "no messages");
+      if (!address.identity().nodeId().equals("worker-0") || streamLengths.isEmpty()) {
+        throw new RpcException(RpcErrorCode.NOT_FOUND, "no messages");
+      }
+      long firstSequence = ((MessagesRequest) request).getRange().getFirstSequence();
+      InputStream input = createBreakingInput(firstSequence, streamLengths.removeFirst());
+      return (RpcStream)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {RpcStream.class},
+              (_, called, _) -> called.getName().equals("getInputStream") ? input : null);
+    }
+
+    /** Yields messages whose payload is their sequence number, and then fails. */
+    private static InputStream createBreakingInput(long firstSequence, int messageCount) {
+      ByteBuffer content = ByteBuffer.allocate(messageCount * (Integer.BYTES + 1));
+      for (int index = 0; index < messageCount; index++) {
+        content.putInt(1).put((byte) (firstSequence + index));
+      }
+      return new FilterInputStream(new ByteArrayInputStream(content.array())) {
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+          if (available() == 0) {
+            throw new RpcException(RpcErrorCode.UNAVAILABLE, "connection reset by peer");
+          }
+          return super.read(buffer, offset, length);
+        }
+      };
     }
 
     private static CutParts createParts(CutPartsRequest request) {

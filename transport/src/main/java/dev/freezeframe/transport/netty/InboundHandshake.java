@@ -14,7 +14,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +23,7 @@ final class InboundHandshake extends SimpleChannelInboundHandler<byte[]> {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundHandshake.class);
 
   /** A service that this node offers. */
-  record Registration(FrameService service, Supplier<FrameHandler> handlerFactory) {}
+  record Registration(FrameService service, Function<NodeIdentity, FrameHandler> handlerFactory) {}
 
   private final Map<String, Registration> services;
 
@@ -56,7 +56,7 @@ final class InboundHandshake extends SimpleChannelInboundHandler<byte[]> {
     FrameWriter.writeMessage(channel, ConnectionResponse.getDefaultInstance())
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     var connection =
-        new NettyConnection(channel.eventLoop(), peer, registration.handlerFactory().get());
+        new NettyConnection(channel.eventLoop(), peer, registration.handlerFactory().apply(peer));
     channel.pipeline().addLast(connection).remove(this);
     connection.open();
   }

@@ -123,8 +123,8 @@ public final class NettyTransport implements Transport {
         new InboundHandshake.Registration(
             service,
             service.carriesCalls()
-                ? () -> addTunnel(handlerFactory.get(), rpcDispatcher::createSession)
-                : handlerFactory);
+                ? peer -> acceptCarrier(peer, handlerFactory.get())
+                : _ -> handlerFactory.get());
     if (services.putIfAbsent(service.name(), registration) != null) {
       throw new IllegalStateException("service '" + service.name() + "' is already registered");
     }
@@ -219,6 +219,15 @@ public final class NettyTransport implements Transport {
             tls.createServerHandler(channel),
             new FrameDecoder(),
             new InboundHandshake(services, refusal));
+  }
+
+  /**
+   * A peer opens its persistent connection after a partition or a restart. Either can have broken
+   * the pooled connection to it, which only the next call would find out.
+   */
+  private FrameHandler acceptCarrier(NodeIdentity peer, FrameHandler handler) {
+    rpcClient.retireConnections(peer);
+    return addTunnel(handler, rpcDispatcher::createSession);
   }
 
   private FrameHandler addTunnel(FrameHandler handler, Supplier<FrameHandler> tunnelHandlers) {

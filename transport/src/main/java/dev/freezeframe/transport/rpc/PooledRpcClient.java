@@ -31,7 +31,7 @@ public final class PooledRpcClient implements RpcClient, SessionOwner {
   private final IntSupplier connectionLimit;
   private final Executor idleCheckExecutor;
   private final Map<NodeAddress, ClientSession> sessions = new ConcurrentHashMap<>();
-  private final Map<Integer, RpcClient> parallelClients = new ConcurrentHashMap<>();
+  private final Map<Integer, PooledRpcClient> parallelClients = new ConcurrentHashMap<>();
   private final Map<NodeIdentity, TunneledCalls> tunnels = new ConcurrentHashMap<>();
 
   public PooledRpcClient(Transport transport) {
@@ -84,6 +84,15 @@ public final class PooledRpcClient implements RpcClient, SessionOwner {
         new TunneledCalls(address, closed -> tunnels.remove(address.identity(), closed));
     tunnels.put(address.identity(), calls);
     return calls;
+  }
+
+  /**
+   * Makes later calls to {@code peer} open a new connection. Streams on the old one continue, and
+   * it is closed once it is idle.
+   */
+  public void retireConnections(NodeIdentity peer) {
+    sessions.keySet().removeIf(address -> address.identity().equals(peer));
+    parallelClients.values().forEach(client -> client.retireConnections(peer));
   }
 
   @Override

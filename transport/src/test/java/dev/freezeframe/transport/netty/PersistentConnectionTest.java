@@ -121,7 +121,7 @@ class PersistentConnectionTest {
   }
 
   private void startHandshake(Channel socket, TlsContexts tls) {
-    var registration = new InboundHandshake.Registration(CONTROL, () -> serverEvents);
+    var registration = new InboundHandshake.Registration(CONTROL, _ -> serverEvents);
     socket
         .pipeline()
         .addLast(

@@ -15,6 +15,7 @@ import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.NodeIdentity;
 import dev.freezeframe.transport.NodeRole;
 import dev.freezeframe.transport.TestCluster;
+import dev.freezeframe.transport.rpc.RpcClient;
 import dev.freezeframe.transport.rpc.RpcDispatcher;
 import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
@@ -98,7 +99,7 @@ class TunneledCallsTest {
         transport ->
             transport.connectPersistently(address, ControlServices.COORDINATOR, workerEvents));
     assertAllCallsSucceed(calls);
-    assertThat(countAcceptedDescriptors()).isEqualTo(WORKER_COUNT);
+    assertThat(countAcceptedDescriptors(address)).isEqualTo(WORKER_COUNT);
 
     replica.close();
     for (int index = 0; index < WORKER_COUNT; index++) {
@@ -106,7 +107,7 @@ class TunneledCallsTest {
     }
     startReplica(address.port());
     assertAllCallsSucceed(calls);
-    assertThat(countAcceptedDescriptors()).isEqualTo(WORKER_COUNT);
+    assertThat(countAcceptedDescriptors(address)).isEqualTo(WORKER_COUNT);
   }
 
   @Test
@@ -115,7 +116,7 @@ class TunneledCallsTest {
     BytesValue request = createRequest(9_000_000);
 
     assertThat(worker.getRpcClient().call(address, ECHO, request, TIMEOUT)).isEqualTo(request);
-    assertThat(countAcceptedDescriptors()).isOne();
+    assertThat(countAcceptedDescriptors(address)).isOne();
     assertThat(workerEvents.frames).isEmpty();
     assertThat(replicaEvents.frames).isEmpty();
   }
@@ -193,7 +194,7 @@ class TunneledCallsTest {
     assertThat(catchThrowableOfType(RpcException.class, stream.getInputStream()::read).getCode())
         .isEqualTo(RpcErrorCode.UNAVAILABLE);
     assertThat(worker.getRpcClient().call(address, ECHO, REQUEST, TIMEOUT)).isEqualTo(REQUEST);
-    assertThat(countAcceptedDescriptors()).isOne();
+    assertThat(countAcceptedDescriptors(address)).isOne();
   }
 
   @Test
@@ -201,6 +202,32 @@ class TunneledCallsTest {
     worker.connectPersistently(address, ControlServices.COORDINATOR, workerEvents).close();
 
     assertThat(worker.getRpcClient().call(address, ECHO, REQUEST, TIMEOUT)).isEqualTo(REQUEST);
+  }
+
+  @Test
+  void replicaCallsAWorkerOnANewConnectionOnceThatHasReconnected() throws Exception {
+    var echo = RpcMethod.of("echo", BytesValue.parser(), BytesValue.parser(), NodeRole.COORDINATOR);
+    var relay = StreamMethod.of("relay", BytesValue.parser(), NodeRole.COORDINATOR);
+    worker.getRpcServer().registerMethod(echo, (_, request) -> request);
+    worker
+        .getRpcServer()
+        .registerStream(
+            relay,
+            (_, _, stream) -> stream.getOutputStream().write(stream.getInputStream().read()));
+    NodeAddress workerAddress = TestCluster.listenOnPort(worker, 0);
+    RpcClient client = replica.getRpcClient();
+    try (RpcStream oldStream = client.openStream(workerAddress, relay, REQUEST, TIMEOUT)) {
+      client.call(workerAddress, echo, REQUEST, TIMEOUT);
+      assertThat(countAcceptedDescriptors(workerAddress)).isOne();
+
+      worker.connectPersistently(address, ControlServices.COORDINATOR, workerEvents);
+      replicaEvents.opened.take();
+      client.call(workerAddress, echo, REQUEST, TIMEOUT);
+
+      assertThat(countAcceptedDescriptors(workerAddress)).isEqualTo(2);
+      oldStream.getOutputStream().write(7);
+      assertThat(oldStream.getInputStream().read()).isEqualTo(7);
+    }
   }
 
   @Test
@@ -235,8 +262,8 @@ class TunneledCallsTest {
     return authority.issueCredentials(identity, List.of());
   }
 
-  /** Counts this process's descriptors of established sockets whose local port is the replica's. */
-  private long countAcceptedDescriptors() throws IOException {
+  /** Counts this process's descriptors of established sockets whose local port is the node's. */
+  private static long countAcceptedDescriptors(NodeAddress node) throws IOException {
     Set<String> openFiles = new HashSet<>();
     try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
       for (Path descriptor : descriptors.toList()) {
@@ -247,7 +274,7 @@ class TunneledCallsTest {
         }
       }
     }
-    return listSockets(LOCAL_PORT_COLUMN)
+    return listSockets(LOCAL_PORT_COLUMN, node)
         .map(columns -> "socket:[" + columns[INODE_COLUMN] + "]")
         .distinct()
         .filter(openFiles::contains)
@@ -255,13 +282,13 @@ class TunneledCallsTest {
   }
 
   private long countUnreadBytesOfWorker() throws IOException {
-    return listSockets(REMOTE_PORT_COLUMN)
+    return listSockets(REMOTE_PORT_COLUMN, address)
         .mapToLong(columns -> Long.parseLong(columns[RECEIVE_QUEUE_COLUMN], 16))
         .sum();
   }
 
-  /** Lists the established sockets that have the replica's port in {@code portColumn}. */
-  private Stream<String[]> listSockets(int portColumn) throws IOException {
+  /** Lists the established sockets that have the port of {@code node} in {@code portColumn}. */
+  private static Stream<String[]> listSockets(int portColumn, NodeAddress node) throws IOException {
     List<String> lines = new ArrayList<>();
     for (Path table : List.of(Path.of("/proc/self/net/tcp"), Path.of("/proc/self/net/tcp6"))) {
       if (Files.exists(table)) {
@@ -270,7 +297,7 @@ class TunneledCallsTest {
     }
     return lines.stream()
         .map(line -> line.trim().split("[ :]+"))
-        .filter(columns -> columns[portColumn].equals("%04X".formatted(address.port())))
+        .filter(columns -> columns[portColumn].equals("%04X".formatted(node.port())))
         .filter(columns -> columns[STATE_COLUMN].equals("01"));
   }
 
