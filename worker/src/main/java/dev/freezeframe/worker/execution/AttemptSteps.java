@@ -67,7 +67,6 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private final BooleanSupplier isWorkerLeaving;
   private Optional<Sandbox> launchedSandbox = Optional.empty();
   private final Workspace workspace;
-  private final OomKillCounter oomKills = new OomKillCounter(Path.of("/proc/vmstat"));
   private final LinkedOutputs linkedOutputs;
   private boolean isSender;
   private boolean hasFailed;
@@ -75,6 +74,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   private boolean resultDescribesLog;
   private OptionalLong initialWritebackErrorCount = OptionalLong.empty();
   private long launchNanos = System.nanoTime();
+  private long launchOomKillCount = Long.MAX_VALUE;
   private AttemptSpecification specification = AttemptSpecification.getDefaultInstance();
 
   AttemptSteps(
@@ -166,7 +166,7 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
   Sandbox launchCommand(Consumer<SandboxExit> exitListener) throws IOException {
     launchNanos = System.nanoTime();
     diskUser.recordLaunch();
-    oomKills.recordLaunch();
+    launchOomKillCount = OomKillCounter.MACHINE.getRecentCount();
 
     Sandbox sandbox =
         launcher.createSandbox(
@@ -263,7 +263,8 @@ final class AttemptSteps implements FailedSandboxes.AttemptFiles {
     try {
       endpoint.seal();
 
-      Termination termination = addLogExcerpt(oomKills.explainTermination(reported));
+      Termination termination =
+          addLogExcerpt(OomKillCounter.MACHINE.explainTermination(reported, launchOomKillCount));
       if (isCausedByFullDisk(termination)) {
         return termination.toBuilder()
             .setCause(Termination.Cause.LOST)

@@ -45,6 +45,14 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
    */
   private static final long MAX_WRITE_BYTES_PER_MS = 4 << 20;
 
+  /**
+   * No writes fill this much space within {@link #MIN_FILL_DURATION}, so the checks of short tasks
+   * need not read the kernel's count of writes more often.
+   */
+  private static final long AMPLE_FREE_BYTES = 4L << 30;
+
+  private static final Duration MIN_FILL_DURATION = Duration.ofMillis(50);
+
   /** With less free space, the disk can fill and be emptied again between two late checks. */
   static final long NEARLY_FULL_DISK_BYTES = 16 << 20;
 
@@ -86,6 +94,7 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   private long projectedFreeBytes = Long.MAX_VALUE;
 
   private long projectionNanos = System.nanoTime();
+  private long nextWriteCountNanos = System.nanoTime();
   private long lastCheckNanos = System.nanoTime();
   private volatile long minFileBytes;
   private volatile long lastNearlyFullNanos = System.nanoTime();
@@ -122,10 +131,16 @@ final class DiskMonitor implements DiskContention.Disk, AutoCloseable {
   @Override
   public synchronized long measureFreeBytes() {
     long checkNanos = System.nanoTime();
-    long writtenBytes = countsWrites ? writes.measureNewBytes() : 0;
+    boolean readsWriteCount = countsWrites && checkNanos - nextWriteCountNanos >= 0;
+    long writtenBytes = readsWriteCount ? writes.measureNewBytes() : 0;
     // Inodes are no part of it, since writes to an open file take none.
     boolean mayHaveFilled = writtenBytes > 0 && lastFreeBlockBytes - writtenBytes < FULL_DISK_BYTES;
     FileSystemSpace free = FileSystemSpace.measureSpace(directory);
+    if (free.freeBytes() < AMPLE_FREE_BYTES) {
+      nextWriteCountNanos = checkNanos;
+    } else if (readsWriteCount) {
+      nextWriteCountNanos = checkNanos + MIN_FILL_DURATION.toNanos();
+    }
     boolean lacksInodes = free.freeInodeCount() < free.freeBytes() / INODE_BYTES;
     long freeBytes = lacksInodes ? free.freeInodeCount() * INODE_BYTES : free.freeBytes();
     if (freeBytes < NEARLY_FULL_DISK_BYTES) {
