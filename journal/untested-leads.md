@@ -17,7 +17,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - At a load of 280, one run of `RandomCgroupFaultsIT` had four superseded attempts each write one heartbeat after their replacements had started. The [likely cause](virtual-time.md#false-reruns-in-the-fault-tests) is fixed:
   since 2d91ec4f, `watchdog.sh` reads `status` instead of `stat`. The failure was not reproduced, and why the worker's own kill had no effect for 5 s is unexplained.
 - A failure that the coordinator makes final hits no failure breakpoint.
-- If the `fsync` of a pinned blob fails at one start of a worker, a second start may count it as durable before the scrubber has copied it.
 
 ## Could hang or refuse
 

@@ -7,6 +7,7 @@ import dev.freezeframe.files.ChunkHandler;
 import dev.freezeframe.files.Chunks;
 import dev.freezeframe.files.CorruptBlobException;
 import dev.freezeframe.files.Digests;
+import dev.freezeframe.files.FileMetadata;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.protocol.Digest;
 import java.io.Closeable;
@@ -25,6 +26,8 @@ import java.util.List;
 
 /** A large blob in a file of its own. */
 final class BlobFile implements StoredBlob {
+  private static final int STICKY_BIT = 01000;
+
   private final BlobStore store;
   private final Digest digest;
   private final long directoryFailureCount;
@@ -67,9 +70,20 @@ final class BlobFile implements StoredBlob {
     return !mayHaveLostWrites && directoryFailureCount == currentDirectoryFailureCount;
   }
 
-  /** Records that an earlier start of the store has synced the file. */
-  void markSynced() {
-    mayHaveLostWrites = false;
+  /**
+   * Syncs a file that an earlier start of the store has pinned. The kernel reports a failure only
+   * once, so the sticky bit, which needs no free space, records it for later starts.
+   */
+  void syncPinnedContent() throws IOException {
+    Path file = store.getBlobFile(digest);
+    int mode = FileMetadata.readMode(file);
+    mayHaveLostWrites = (mode & STICKY_BIT) != 0;
+    try {
+      syncContent();
+    } catch (SyncFailedException e) {
+      Files.setAttribute(file, "unix:mode", mode | STICKY_BIT);
+      throw e;
+    }
   }
 
   /** Synchronized, because the kernel may report an error to only one of two concurrent fsyncs. */

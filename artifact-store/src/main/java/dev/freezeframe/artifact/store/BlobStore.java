@@ -386,13 +386,6 @@ public final class BlobStore implements BlobSource {
     }
   }
 
-  /** Returns whether a large blob is stored, and records that an earlier start has synced it. */
-  boolean markSynced(Digest digest) {
-    Optional<StoredBlob> blob = index.findBlob(digest);
-    blob.map(BlobFile.class::cast).ifPresent(BlobFile::markSynced);
-    return blob.isPresent();
-  }
-
   void addReference(Digest digest) {
     index.addReference(digest);
   }

@@ -62,8 +62,8 @@ final class BlobSyncer {
           digests,
           MAX_CONCURRENT_SYNCS,
           digest -> {
-            if (store.markSynced(digest)
-                && trySync(() -> ((BlobFile) store.getBlob(digest)).syncContent())) {
+            if (store.containsBlob(digest)
+                && trySync(() -> ((BlobFile) store.getBlob(digest)).syncPinnedContent())) {
               syncedBlobs.add(digest);
             }
           });

@@ -172,6 +172,28 @@ class BlobStoreDiskFaultIT {
     assertReadable(live);
   }
 
+  @Test
+  void secondStartDoesNotVouchForABlobWhoseFsyncFailedAtTheFirst() throws IOException {
+    ByteString content = createContent(LARGE_BYTES);
+    Digest digest = pinContent("large", content);
+    pins.close();
+    Files.delete(store.getBlobFile(digest));
+    disk.failWriteback();
+    Files.write(store.getBlobFile(digest), content.toByteArray());
+    openStore();
+    assertThat(pins.getInventory().getPins(0).getDamaged()).isTrue();
+    pins.close();
+    disk.restoreWriteback();
+
+    openStore();
+
+    assertThat(pins.getInventory().getPins(0).getDamaged()).isTrue();
+    pinContent("large", content);
+    reopenWithoutCache();
+    assertThat(pins.getInventory().getPins(0).getDamaged()).isFalse();
+    assertThat(store.verifyBlob(digest)).isTrue();
+  }
+
   /** Replaces the files of the store with unsynced copies. */
   private void restoreStoreFromCopy() throws IOException {
     pins.close();

@@ -33,8 +33,11 @@ import java.util.Optional;
 final class LinkedOutputs {
   private static final String ATTRIBUTES = "unix:mode,nlink";
 
-  /** Set-user-ID, set-group-ID, and write access for other users. */
-  private static final int UNSAFE_MODE_BITS = 06002;
+  /**
+   * Set-user-ID, set-group-ID, write access for other users, and the sticky bit, with which the
+   * store marks a failed fsync.
+   */
+  private static final int UNSAFE_MODE_BITS = 07002;
 
   /** The space beyond its data that a linked file may have for a last block and for metadata. */
   private static final long BASE_OVERHEAD_BYTES = 64 << 10;
