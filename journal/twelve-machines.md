@@ -79,3 +79,5 @@ Tasks and the kernel had 54 to 56% of the cores, the workers 17 to 19%, and the 
 
 **Question.** On one machine, transfers use the loopback device and all workers share one page cache. Which threads and kernel paths use the workers' CPU time on separate machines, at commit 69ac3ce9?
 Twelve worker machines show that, and rehearse the scripts of the full-size run.
+
+Clearing new pages of the page cache was the largest item. **Next question:** which writes avoid it? That takes one such machine, because the local one has other hosts and more memory.
