@@ -81,3 +81,14 @@ Tasks and the kernel had 54 to 56% of the cores, the workers 17 to 19%, and the 
 Twelve worker machines show that, and rehearse the scripts of the full-size run.
 
 Clearing new pages of the page cache was the largest item. **Next question:** which writes avoid it? That takes one such machine, because the local one has other hosts and more memory.
+
+| System CPU s to write and sync 2 GiB with `dd`, on two machines | |
+| --- | --- |
+| Into pages that were never used | 5.3, 6.0 |
+| That were freed just before | 0.45, 0.60 |
+| That were freed 3 s before; 10 s before | 3.3, 2.7; 4.6, 2.7 |
+| With a full page cache, which recycles its pages | 0.77, 0.67 |
+| With `O_DIRECT`, 1 MiB per call | 0.15, 0.26 |
+
+These machines return free pages to their host after 2 s. **So touching the memory beforehand, as all earlier runs did, is undone for the most part:** the next 4 GiB were cheap, and the rest was not.
+A machine that has been building for a while has a full page cache. **Next question:** what does the build take on such machines?
