@@ -67,6 +67,11 @@ final class LocalCommand implements Callable<Integer> {
   @Option(names = "--rounds", description = "random: how often each kind of fault is applied.")
   int roundCount = 1;
 
+  @Option(
+      names = "--throttle",
+      description = "random: the last worker is also throttled for 15 s of every 30 s.")
+  boolean throttlesWorker;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     HarnessDirectory directory = new HarnessDirectory(root.toAbsolutePath());
@@ -92,7 +97,8 @@ final class LocalCommand implements Callable<Integer> {
       System.out.println(
           "initial worker memory in MiB: " + cluster.readPeakWorkerMemoryMebibytes());
       try (ProcessMonitor _ = new ProcessMonitor(driver.getLog())) {
-        scenario.runScenario(driver, new LocalFaults(cluster, driver, scenario.seed, roundCount));
+        scenario.runScenario(
+            driver, new LocalFaults(cluster, driver, scenario.seed, roundCount, throttlesWorker));
         cluster.waitUntilReady(driver);
         System.out.println("peak worker memory in MiB: " + cluster.readPeakWorkerMemoryMebibytes());
       } finally {

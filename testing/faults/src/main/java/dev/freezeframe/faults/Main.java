@@ -4,6 +4,7 @@ import dev.freezeframe.faults.check.HistoryChecker;
 import dev.freezeframe.faults.check.Report;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event.DiskLoss;
+import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.History;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.load.Driver;
@@ -82,17 +83,23 @@ public final class Main {
               paramLabel = "MACHINE",
               description = "The one machine whose workers' disks will be wiped or rolled back.")
           @Nullable String wipedMachine,
+      @Option(
+              names = "--slowed",
+              split = ",",
+              paramLabel = "MACHINE",
+              description = "The machines whose processors, disks or links will be slowed.")
+          @Nullable Set<String> slowedMachines,
       @Mixin ScenarioOptions scenario)
       throws IOException, InterruptedException {
     try (Driver driver =
             new Driver(clientConfigFile, recordDirectory, Duration.ofMillis(scenario.tickMs));
         OutageMonitor _ = new OutageMonitor(driver)) {
+      Interval time = new Interval(ClockAnchor.readMonotonicMs(), Long.MAX_VALUE);
       if (wipedMachine != null) {
-        driver
-            .getLog()
-            .appendEvent(
-                new DiskLoss(
-                    wipedMachine, new Interval(ClockAnchor.readMonotonicMs(), Long.MAX_VALUE)));
+        driver.getLog().appendEvent(new DiskLoss(wipedMachine, time));
+      }
+      if (slowedMachines != null) {
+        slowedMachines.forEach(machine -> driver.getLog().appendEvent(new Slowdown(machine, time)));
       }
       scenario.runScenario(driver, new PromptedFaults());
     }

@@ -7,6 +7,7 @@ import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DisturbanceReport;
+import dev.freezeframe.faults.history.Event.GdbSession;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.ProcessLifetime;
 import dev.freezeframe.faults.history.Execution;
@@ -28,7 +29,8 @@ import java.util.stream.Stream;
  * Compares the reruns that statuses attribute to stops with the tasks' own records. Virtual time
  * hides every confirmed stop from the task program, so only long delays during which its clocks ran
  * on justify one. Only a pause of the run, or an outage of the coordinators or the attempt's own
- * machine, justifies a stop. An outage of a sender's machine can also hold a call.
+ * machine, justifies a stop. An outage of a sender's machine can also hold a call. A gdb session
+ * justifies a rerun only if it was interrupted.
  */
 final class DisturbedAttempts {
   private static final long TOLERANCE_MS = 2000;
@@ -102,6 +104,9 @@ final class DisturbedAttempts {
   }
 
   private boolean namesRealStop(DisturbanceReport report, List<Attempt> attempts) {
+    if (report.reason().startsWith("gdb ")) {
+      return attempts.stream().anyMatch(this::hadInterruptedGdb);
+    }
     Matcher reason = REASON.matcher(report.reason());
     if (!reason.matches()) {
       return false;
@@ -121,8 +126,14 @@ final class DisturbedAttempts {
                             : wasStoppedInTotalFor(attempt, lengthMs, listStopCauses(attempt)));
   }
 
+  private boolean hadInterruptedGdb(Attempt attempt) {
+    return run.listEvents(GdbSession.class).stream()
+        .anyMatch(session -> session.attempt().equals(attempt) && session.wasInterrupted());
+  }
+
   private boolean mayBeDisturbed(Attempt attempt) {
-    return wasStoppedFor(attempt, TOLERANCE_MS)
+    return hadInterruptedGdb(attempt)
+        || wasStoppedFor(attempt, TOLERANCE_MS)
         || wasStoppedInTotalFor(attempt, TOLERANCE_MS, listStopCauses(attempt))
         || (mayHaveDelayReason(attempt.task()) && wasDelayedFor(attempt, TOLERANCE_MS));
   }

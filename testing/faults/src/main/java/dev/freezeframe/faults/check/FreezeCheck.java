@@ -10,6 +10,7 @@ import dev.freezeframe.faults.history.Event.StatusReply;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -19,7 +20,7 @@ import java.util.function.Function;
  */
 final class FreezeCheck extends RunCheck {
   static final String FROZEN_COUNT = "frozen epochs";
-  private static final long LONG_PAUSE_MS = 10_000;
+  private static final List<Integer> LONG_PAUSE_SECONDS = List.of(10, 30);
 
   private final Map<Long, Integer> succeededCountsByEpoch = new HashMap<>();
 
@@ -34,16 +35,18 @@ final class FreezeCheck extends RunCheck {
         .forEach(this::checkStatus);
     report.addCount(FROZEN_COUNT, countEpochs(RunState.FROZEN));
     report.addCount("partially frozen epochs", countEpochs(RunState.PARTIALLY_FROZEN));
-    report.addCount("pauses of over 10 s", countLongPauses());
+    for (int seconds : LONG_PAUSE_SECONDS) {
+      report.addCount("pauses of over " + seconds + " s", countLongPauses(1000L * seconds));
+    }
   }
 
-  private long countLongPauses() {
+  private long countLongPauses(long minLengthMs) {
     return run.listEvents(StatusReply.class).stream()
         .filter(status -> status.state().isPaused())
         .collect(groupingBy(StatusReply::epoch, summarizingLong(status -> status.time().endMs())))
         .values()
         .stream()
-        .filter(times -> times.getMax() - times.getMin() > LONG_PAUSE_MS)
+        .filter(times -> times.getMax() - times.getMin() > minLengthMs)
         .count();
   }
 

@@ -1,5 +1,6 @@
 package dev.freezeframe.faults.check;
 
+import dev.freezeframe.api.Json;
 import dev.freezeframe.faults.history.Event;
 import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.CommandReply;
@@ -7,6 +8,7 @@ import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
 import dev.freezeframe.faults.history.Event.EpochCommand;
+import dev.freezeframe.faults.history.Event.GdbSession;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.RunListing;
 import dev.freezeframe.faults.history.History;
@@ -99,6 +101,7 @@ public final class HistoryChecker {
             new FreezeCheck(run, report),
             new CutCheck(run, report),
             new EpochCheck(run, report),
+            new GrowthCheck(run, report),
             new DeliveryCheck(run, report),
             new DurabilityCheck(run, cluster, causes, report),
             new SupersessionCheck(run, report),
@@ -111,13 +114,18 @@ public final class HistoryChecker {
     report.addCount("runs", 1);
     report.addCount("tasks", run.getSubmission().tasks().size());
     report.addCount("attempts executed", run.listExecutions().size());
-    String kind = run.getSubmission().ninja() ? "ninja" : "workflow";
+    String kind = Json.formatEnum(run.getSubmission().kind());
     report.addCount(kind + " runs", 1);
     report.addCount(
         kind + " steps", countAcceptedCommands(run, command -> command.kind() == CommandKind.STEP));
     report.addCount(
         kind + " sources replaced",
         countAcceptedCommands(run, command -> TaskSpec.isSource(command.task())));
+    for (GdbSession session : run.listEvents(GdbSession.class)) {
+      report.addCount(
+          "gdb sessions " + (session.wasInterrupted() ? "interrupted" : "completed"), 1);
+      report.addCount("gdb stops", session.stopCount());
+    }
   }
 
   private static long countAcceptedCommands(RunRecords run, Predicate<EpochCommand> filter) {

@@ -1,11 +1,13 @@
 package dev.freezeframe.faults.check;
 
+import dev.freezeframe.api.Json;
 import dev.freezeframe.faults.history.Activity;
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.HostLoad;
 import dev.freezeframe.faults.history.Event.LateAttempt;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.history.RunKind;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -91,8 +93,9 @@ final class LateAttemptCheck extends RunCheck {
                 late.machine(),
                 execution.machine()));
     if (run.wasDuplicated(attempt)) {
-      // No workflow of these scenarios has `cache` or `speculate`.
-      expectThat(run.getSubmission().ninja(), "%s allows no duplicate", attempt);
+      RunKind kind = run.getSubmission().kind();
+      expectThat(kind.allowsDuplicates(), "%s allows no duplicate", attempt);
+      report.addCount(Json.formatEnum(kind) + " duplicates", 1);
       expectThat(
           next.isEmpty() || !late.machine().equals(next.get().machine()),
           "%s was duplicated on its own machine",

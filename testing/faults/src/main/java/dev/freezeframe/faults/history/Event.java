@@ -129,8 +129,25 @@ public sealed interface Event {
   /** The IDs of all runs of the cluster. */
   record RunListing(Interval time, Set<String> runs) implements Event {}
 
-  /** An acknowledged submission, of a workflow file or by {@code freezeframe ninja}. */
-  record Submission(String run, Interval time, long tickMs, boolean ninja, List<TaskSpec> tasks)
+  /** An acknowledged submission, with all tasks that the run will get. */
+  record Submission(String run, Interval time, long tickMs, RunKind kind, List<TaskSpec> tasks)
+      implements OfRun {
+    public boolean ninja() {
+      return kind == RunKind.NINJA;
+    }
+  }
+
+  /** The reply to an append, or to its repetition. */
+  record AppendReply(String run, String task, int index) implements OfRun {}
+
+  /**
+   * A gdb that was started in {@code attempt}.
+   *
+   * @param stopCount how often it reported that the process had reached its catchpoint
+   * @param wasInterrupted whether the driver or a fault ended the session before gdb had exited
+   */
+  record GdbSession(
+      String run, Attempt attempt, Interval time, long stopCount, boolean wasInterrupted)
       implements OfRun {}
 
   /** A status, whether it was requested or came in the reply to a command. */

@@ -28,6 +28,16 @@ public record TaskSpec(
   /** Begins the name of a task that sends the same messages in each attempt. */
   public static final String REPEATABLE = "repeatable";
 
+  public TaskSpec withProducers(List<String> newProducers) {
+    return new TaskSpec(
+        name, newProducers, receivers, tickCount, batchSize, cooperative, outputBytes);
+  }
+
+  public TaskSpec withTickCount(int newTickCount) {
+    return new TaskSpec(
+        name, producers, receivers, newTickCount, batchSize, cooperative, outputBytes);
+  }
+
   public static boolean isRepeatable(String task) {
     return task.startsWith(REPEATABLE);
   }

@@ -54,7 +54,7 @@ public final class ArtifactReader {
       if (artifact.type() == ArtifactInfo.Type.FILE
           && !artifact.path().endsWith(NinjaManifest.DEPFILE_SUFFIX)
           && !artifact.path().endsWith(NinjaManifest.DYNDEP_SUFFIX)) {
-        Attempt attempt = new Attempt(artifact.task(), artifact.attempt());
+        Attempt attempt = Attempt.fromTaskId(artifact.task(), artifact.attempt());
         artifacts.add(new Artifact(attempt, Stamp.shortenDigest(artifact.sha256())));
         holders.add(new Holders(attempt, Set.copyOf(artifact.machines())));
       }
@@ -86,7 +86,8 @@ public final class ArtifactReader {
           Driver.retryRequest(
               () -> {
                 ByteArrayOutputStream output = new ByteArrayOutputStream();
-                logs.copyLog(run, task.name(), OptionalInt.empty(), false, output);
+                logs.copyLog(
+                    run, layout.getTaskId(task.name()), OptionalInt.empty(), false, output);
                 return output.toString(UTF_8);
               });
       driver.getLog().appendEvent(new LogReply(run, task.name(), text));

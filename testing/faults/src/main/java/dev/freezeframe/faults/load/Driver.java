@@ -23,6 +23,7 @@ import dev.freezeframe.faults.history.Event.RunListing;
 import dev.freezeframe.faults.history.Event.Submission;
 import dev.freezeframe.faults.history.EventLog;
 import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.history.RunKind;
 import dev.freezeframe.faults.history.TaskSpec;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.Polling;
@@ -51,6 +52,8 @@ public final class Driver implements AutoCloseable {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   static final double TASK_CPU_COUNT = 0.01;
+  static final String TASK_COMMAND = "exec ./task";
+  static final int UNREACHABLE_EXIT_CODE = 5;
 
   private final Path clientConfigFile;
   private final FreezeframeClient client;
@@ -120,13 +123,23 @@ public final class Driver implements AutoCloseable {
   /** Submits a run whose tasks use {@code runTick} instead of the driver's tick. */
   public RecordedRun submitRun(List<TaskSpec> tasks, Duration runTick)
       throws IOException, InterruptedException {
+    return submitRun(tasks, RunKind.WORKFLOW, runTick);
+  }
+
+  /** Submits a workflow whose tasks allow duplicates. */
+  public RecordedRun submitSpeculativeRun(List<TaskSpec> tasks)
+      throws IOException, InterruptedException {
+    return submitRun(tasks, RunKind.SPECULATIVE, tick);
+  }
+
+  private RecordedRun submitRun(List<TaskSpec> tasks, RunKind kind, Duration runTick)
+      throws IOException, InterruptedException {
     String name = "faults-" + UUID.randomUUID();
     Map<String, Object> definitions = new LinkedHashMap<>();
-    tasks.forEach(task -> definitions.put(task.name(), createDefinition(task, runTick)));
+    tasks.forEach(task -> definitions.put(task.name(), createDefinition(task, kind, runTick)));
     Files.write(resolveFile(name + ".json"), Json.toBytes(Map.of("tasks", definitions)));
     long startMs = ClockAnchor.readMonotonicMs();
-    return recordSubmission(
-        submitWorkflow(name).run(), startMs, tasks, FileLayout.WORKFLOW, runTick);
+    return recordSubmission(submitWorkflow(name).run(), startMs, tasks, kind, runTick);
   }
 
   /**
@@ -143,26 +156,31 @@ public final class Driver implements AutoCloseable {
   }
 
   RecordedRun recordSubmission(
-      String id, long startMs, List<TaskSpec> tasks, FileLayout layout, Duration runTick) {
-    log.appendEvent(
-        new Submission(
-            id, Interval.since(startMs), runTick.toMillis(), layout == FileLayout.NINJA, tasks));
-    RecordedRun run = new RecordedRun(this, id, tasks, layout, runTick);
+      String id, long startMs, List<TaskSpec> tasks, RunKind kind, Duration runTick) {
+    log.appendEvent(new Submission(id, Interval.since(startMs), runTick.toMillis(), kind, tasks));
+    RecordedRun run = new RecordedRun(this, id, tasks, FileLayout.forKind(kind), runTick);
     undeletedRuns.add(run);
     return run;
   }
 
-  private Map<String, Object> createDefinition(TaskSpec task, Duration runTick) {
+  private Map<String, Object> createDefinition(TaskSpec task, RunKind kind, Duration runTick) {
     return Map.of(
-        "run", "exec ./task",
+        "run",
+        TASK_COMMAND,
+        "speculate",
+        kind.allowsDuplicates(),
         "inputs",
-            Stream.concat(
-                    Stream.of("task"), task.producers().stream().map(FileLayout.WORKFLOW::getPath))
-                .toList(),
-        "outputs", FileLayout.WORKFLOW.getPath(task.name()),
-        "sends_to", task.receivers(),
-        "resources", Map.of("cpus", TASK_CPU_COUNT),
-        "env", createEnvironment(task, FileLayout.WORKFLOW, runTick));
+        Stream.concat(
+                Stream.of("task"), task.producers().stream().map(FileLayout.WORKFLOW::getPath))
+            .toList(),
+        "outputs",
+        FileLayout.WORKFLOW.getPath(task.name()),
+        "sends_to",
+        task.receivers(),
+        "resources",
+        Map.of("cpus", TASK_CPU_COUNT),
+        "env",
+        createEnvironment(task, FileLayout.WORKFLOW, runTick));
   }
 
   Map<String, Object> createEnvironment(TaskSpec task, FileLayout layout, Duration runTick) {
@@ -201,7 +219,7 @@ public final class Driver implements AutoCloseable {
                 .filter(task -> worker.equals(task.worker()))
                 .filter(
                     task -> task.state() == TaskStatus.RUNNING || task.state() == TaskStatus.FROZEN)
-                .map(task -> new Attempt(task.task(), task.attempt()))
+                .map(task -> Attempt.fromTaskId(task.task(), task.attempt()))
                 .collect(toSet());
         log.appendEvent(new FullDiskExposure(run.getId(), attempts));
       } catch (ClientException e) {

@@ -7,6 +7,7 @@ import dev.freezeframe.benchmarks.run.ParallelCalls;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.UndeclaredOutputs;
+import dev.freezeframe.faults.history.RunKind;
 import dev.freezeframe.faults.history.TaskSpec;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
@@ -38,7 +39,6 @@ public final class NinjaClient implements AutoCloseable {
     }
   }
 
-  private static final int UNREACHABLE_EXIT_CODE = 5;
   private static final Duration BUILD_TIMEOUT = Duration.ofMinutes(10);
 
   private final Driver driver;
@@ -79,8 +79,7 @@ public final class NinjaClient implements AutoCloseable {
         buildDirectory.resolve("build.ninja"),
         new NinjaManifest(driver, tasks, usesDyndep).formatManifest(random));
     long startMs = ClockAnchor.readMonotonicMs();
-    return driver.recordSubmission(
-        startCommand(), startMs, tasks, FileLayout.NINJA, driver.getTick());
+    return driver.recordSubmission(startCommand(), startMs, tasks, RunKind.NINJA, driver.getTick());
   }
 
   Path getBuildDirectory() {
@@ -156,7 +155,7 @@ public final class NinjaClient implements AutoCloseable {
         "the outputs in " + buildDirectory,
         () -> {
           CommandResult result = launcher.run(arguments);
-          if (result.exitCode() == UNREACHABLE_EXIT_CODE) {
+          if (result.exitCode() == Driver.UNREACHABLE_EXIT_CODE) {
             Driver.printProgress(
                 "retrying ninja: " + result.stderr().lines().reduce("", (_, last) -> last));
             return Optional.empty();

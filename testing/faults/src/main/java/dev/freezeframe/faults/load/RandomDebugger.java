@@ -5,6 +5,7 @@ import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.api.task.TaskInfo;
 import dev.freezeframe.api.task.TaskQuery;
 import dev.freezeframe.api.task.TaskStatus;
+import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.Artifact;
 import dev.freezeframe.faults.history.Event.CommandKind;
 import dev.freezeframe.faults.history.Event.EpochCommand;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -28,12 +30,22 @@ public final class RandomDebugger {
   private final List<EpochCommand> pendingRestarts = new ArrayList<>();
   private RunStatus lastStatus;
 
+  /** What a client does with a task that is frozen in {@code epoch}. */
+  public interface FrozenTaskAction {
+    void applyTo(TaskInfo task, long epoch) throws IOException, InterruptedException;
+  }
+
   public RandomDebugger(RecordedRun run, Random random) {
+    this(run, run.getTasks(), random);
+  }
+
+  /** Creates a debugger that restarts only {@code restartableTasks} and their sources. */
+  public RandomDebugger(RecordedRun run, List<TaskSpec> restartableTasks, Random random) {
     this.run = run;
     this.tick = run.getTick();
     this.random = random;
     this.taskNames =
-        run.getTasks().stream()
+        restartableTasks.stream()
             .flatMap(
                 task ->
                     Stream.concat(
@@ -72,6 +84,30 @@ public final class RandomDebugger {
     tryResume();
   }
 
+  /** Pauses the run, applies {@code action} to a frozen task if there is one, and resumes. */
+  public void debugFrozenTask(FrozenTaskAction action) throws IOException, InterruptedException {
+    Thread.sleep(random.nextLong(MAX_RUNNING_TICKS * tick.toMillis()));
+    pauseAndInspect();
+    Optional<TaskInfo> task = chooseFrozenTask();
+    if (task.isPresent()) {
+      action.applyTo(task.get(), lastStatus.epoch());
+      lastStatus = run.readStatus();
+      if (lastStatus.state().isPaused()) {
+        run.getCutReader().recordCut();
+        run.waitForHeartbeats();
+      }
+    }
+    Driver.waitUntil(lastStatus.run() + " has resumed", this::tryResume);
+  }
+
+  private Optional<TaskInfo> chooseFrozenTask() {
+    List<TaskInfo> frozenTasks =
+        lastStatus.state().isPaused()
+            ? run.listTasks(TaskQuery.ALL.withState(TaskStatus.FROZEN).withPage(0, 100))
+            : List.of();
+    return frozenTasks.isEmpty() ? Optional.empty() : Optional.of(chooseElement(frozenTasks));
+  }
+
   /** Begins further epochs while the acknowledgements of a pause are still on their way. */
   private void overtakePause() {
     sendCommand(CommandKind.PAUSE, "", Duration.ZERO);
@@ -81,10 +117,10 @@ public final class RandomDebugger {
   private void debugPausedRun() throws IOException, InterruptedException {
     pauseAndInspect();
     if (lastStatus.state().isPaused() && random.nextInt(4) == 0) {
-      List<TaskInfo> frozenTasks =
-          run.listTasks(TaskQuery.ALL.withState(TaskStatus.FROZEN).withPage(0, 100));
-      if (!frozenTasks.isEmpty()) {
-        sendCommand(CommandKind.STEP, chooseElement(frozenTasks).task(), tick.multipliedBy(2));
+      Optional<TaskInfo> task = chooseFrozenTask();
+      if (task.isPresent()) {
+        sendCommand(
+            CommandKind.STEP, Attempt.parseTaskName(task.get().task()), tick.multipliedBy(2));
         pauseAndInspect();
       }
     }
@@ -118,6 +154,9 @@ public final class RandomDebugger {
   }
 
   private void restartRandomTask() throws IOException {
+    if (taskNames.isEmpty()) {
+      return;
+    }
     String task = chooseElement(taskNames);
     sendCommand(CommandKind.RESTART, task, RecordedRun.REPLY_TIMEOUT);
     if (RecordedRun.isPending(lastStatus)) {

@@ -130,7 +130,7 @@ public final class RecordedRun {
         staleTasks = Set.copyOf(restart.stale());
         superseded =
             restart.superseded().stream()
-                .map(attempt -> new Attempt(attempt.task(), attempt.attempt()))
+                .map(attempt -> Attempt.fromTaskId(attempt.task(), attempt.attempt()))
                 .toList();
       }
       return Optional.of(status);
@@ -159,7 +159,7 @@ public final class RecordedRun {
       case PAUSE -> client.pauseRun(id, request.build());
       case RESUME -> client.resumeRun(id, request.build());
       case RESTART -> createRestart(command).send(client, id, request);
-      case STEP -> client.stepTask(id, request.setTask(command.task()).build());
+      case STEP -> client.stepTask(id, request.setTask(layout.getTaskId(command.task())).build());
     };
   }
 
@@ -168,7 +168,7 @@ public final class RecordedRun {
     if (!TaskSpec.isSource(name)) {
       Map<String, String> environment =
           name.equals(Workloads.GATE_TASK) ? Map.of("TICK_COUNT", "0") : Map.of();
-      return new TaskRestart(name, null, environment, Map.of(), false);
+      return new TaskRestart(layout.getTaskId(name), null, environment, Map.of(), false);
     }
     TaskSpec reader =
         tasks.stream().filter(task -> task.producers().contains(name)).findFirst().orElseThrow();
@@ -308,7 +308,7 @@ public final class RecordedRun {
               .orElseThrow()
               .machine();
       lateOutcomes.add(late.outcome());
-      Attempt attempt = new Attempt(task.task(), late.attempt());
+      Attempt attempt = Attempt.fromTaskId(task.task(), late.attempt());
       driver.getLog().appendEvent(new LateAttempt(id, attempt, late.outcome(), machine));
     }
   }
@@ -359,7 +359,7 @@ public final class RecordedRun {
     Interval time = Interval.since(startMs);
     Set<Attempt> missing =
         status.missingTasks().stream()
-            .map(task -> new Attempt(task.task(), task.attempt()))
+            .map(task -> Attempt.fromTaskId(task.task(), task.attempt()))
             .collect(toSet());
     driver
         .getLog()
@@ -371,14 +371,17 @@ public final class RecordedRun {
                 status.state(),
                 missing,
                 status.lostTasks().stream()
-                    .map(task -> new Attempt(task.task(), task.attempt()))
+                    .map(task -> Attempt.fromTaskId(task.task(), task.attempt()))
                     .collect(toSet()),
                 status.countTasks(TaskStatus.SUCCEEDED)));
     status.extraRetries().stream()
         .map(
             retries ->
                 new DisturbanceReport(
-                    id, retries.task(), retries.count(), String.valueOf(retries.reason())))
+                    id,
+                    Attempt.parseTaskName(retries.task()),
+                    retries.count(),
+                    String.valueOf(retries.reason())))
         .filter(recordedDisturbances::add)
         .forEach(driver.getLog()::appendEvent);
     return status;

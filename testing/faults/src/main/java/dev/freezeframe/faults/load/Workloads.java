@@ -32,6 +32,11 @@ public final class Workloads {
 
   private static final int OBJECTS_PER_SOURCE_READER = 50;
 
+  /** With their undeclared copies, the libraries exceed the 32 MiB from which holes are used. */
+  private static final int LIBRARY_BYTES = 3 << 20;
+
+  private static final int LIBRARY_COUNT = 6;
+
   private Workloads() {}
 
   /**
@@ -110,6 +115,51 @@ public final class Workloads {
           createBuildTask("link-" + group, addHeaders(linkInputs, random), List.of(), 20, random));
     }
     return tasks;
+  }
+
+  /** Returns the groups of {@link #createNinjaBuild}, with {@code sources} for any headers. */
+  public static List<TaskSpec> createBuildWithoutChannels(
+      int groupCount, List<String> sources, Random random) {
+    return createNinjaBuild(groupCount, random).stream()
+        .map(
+            task ->
+                task.withProducers(
+                    task.producers().stream()
+                        .flatMap(
+                            name -> HEADERS.contains(name) ? sources.stream() : Stream.of(name))
+                        .distinct()
+                        .toList()))
+        .toList();
+  }
+
+  /**
+   * Returns a Ninja build with an archive of libraries, whose layer is large enough for
+   * placeholders. Each link declares only the archive, and also reads one of the libraries.
+   */
+  public static List<TaskSpec> createLazyInputBuild(Random random) {
+    List<TaskSpec> tasks = new ArrayList<>();
+    List<String> libraries = createNames("library", LIBRARY_COUNT);
+    for (String name : libraries) {
+      List<String> headers = addHeaders(Stream.of(), random);
+      tasks.add(new TaskSpec(name, headers, List.of(), 2, 1, false, LIBRARY_BYTES));
+    }
+    tasks.add(createBuildTask("archive-0", libraries, List.of(), 6, random));
+    for (int index = 0; index < 2 * LIBRARY_COUNT; index++) {
+      List<String> inputs = List.of("archive-0", libraries.get(index % LIBRARY_COUNT));
+      tasks.add(createBuildTask("link-" + index, inputs, List.of(), 20, random));
+    }
+    return tasks;
+  }
+
+  /** Lets each compile take 100 to 300 ticks, so that it can become late. */
+  public static List<TaskSpec> lengthenCompiles(List<TaskSpec> tasks, Random random) {
+    return tasks.stream()
+        .map(
+            task ->
+                task.name().startsWith("compile")
+                    ? task.withTickCount(random.nextInt(100, 300))
+                    : task)
+        .toList();
   }
 
   private static List<String> addHeaders(Stream<String> producers, Random random) {

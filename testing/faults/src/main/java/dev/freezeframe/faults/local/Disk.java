@@ -69,6 +69,16 @@ final class Disk {
     }
   }
 
+  /** Counts the layers' large files that have no blocks, without opening one. */
+  long countPlaceholders() {
+    return shell
+        .run("find data/layers -type f -size +64k -printf '%b\\n'")
+        .stdout()
+        .lines()
+        .filter("0"::equals)
+        .count();
+  }
+
   /** Writes a file until the write fails. */
   void fillFreeSpace() {
     shell.run("cat /dev/zero > filler").expectExitCode(1);

@@ -1,8 +1,10 @@
 package dev.freezeframe.faults.local;
 
+import dev.freezeframe.benchmarks.run.ParallelCalls;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.Outage;
+import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.Interval;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.scenario.Faults;
@@ -14,10 +16,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Applies the faults of a scenario to a local cluster, and records the outages that they cause. */
 public final class LocalFaults implements Faults {
   private static final Duration BURST_DURATION = Duration.ofSeconds(8);
+  private static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(15);
   private static final Duration THROTTLE_STOP_DURATION = Duration.ofMillis(500);
   private static final Duration THROTTLE_RUN_DURATION = Duration.ofMillis(50);
 
@@ -25,13 +30,20 @@ public final class LocalFaults implements Faults {
   private final Driver driver;
   private final RandomFaults randomFaults;
   private final int roundCount;
+  private final boolean throttlesDuringRounds;
   private final Map<String, Long> isolationStartMsByMachine = new HashMap<>();
 
-  public LocalFaults(NamespaceCluster cluster, Driver driver, long seed, int roundCount) {
+  public LocalFaults(
+      NamespaceCluster cluster,
+      Driver driver,
+      long seed,
+      int roundCount,
+      boolean throttlesDuringRounds) {
     this.cluster = cluster;
     this.driver = driver;
     this.randomFaults = new RandomFaults(cluster, driver, new Random(seed));
     this.roundCount = roundCount;
+    this.throttlesDuringRounds = throttlesDuringRounds;
   }
 
   @Override
@@ -82,9 +94,9 @@ public final class LocalFaults implements Faults {
         Files.createFile(cluster.getDirectory().getRecordDirectory(machine).resolve("slow"));
     long endMs = ClockAnchor.readMonotonicMs() + duration.toMillis();
     while (ClockAnchor.readMonotonicMs() < endMs) {
-      cluster.getMachine(machine).signalNode("STOP");
+      cluster.getMachine(machine).trySignalNode("STOP");
       Thread.sleep(THROTTLE_STOP_DURATION);
-      cluster.getMachine(machine).signalNode("CONT");
+      cluster.getMachine(machine).trySignalNode("CONT");
       Thread.sleep(THROTTLE_RUN_DURATION);
     }
     Files.delete(marker);
@@ -106,8 +118,36 @@ public final class LocalFaults implements Faults {
 
   @Override
   public void applyRandomFaults() throws IOException, InterruptedException {
-    for (int round = 0; round < roundCount; round++) {
-      randomFaults.applyRound();
+    AtomicBoolean haveRoundsEnded = new AtomicBoolean();
+    FutureTask<Void> throttling =
+        new FutureTask<>(
+            () -> {
+              while (throttlesDuringRounds && !haveRoundsEnded.get()) {
+                throttleLastWorker();
+              }
+              return null;
+            });
+    Thread.ofPlatform().daemon().start(throttling);
+    try {
+      for (int round = 0; round < roundCount; round++) {
+        randomFaults.applyRound();
+      }
+    } finally {
+      haveRoundsEnded.set(true);
     }
+    ParallelCalls.getResult(throttling);
+    System.out.println(
+        "placeholders at the starts of faults: " + randomFaults.getPlaceholderCount());
+  }
+
+  /** The first worker has to stay stopped while its disk is copied. */
+  private void throttleLastWorker() throws IOException, InterruptedException {
+    // A slow machine gets no tasks, so it first has to recover.
+    Thread.sleep(SLOWDOWN_DURATION);
+    String machine = cluster.getWorkers().getLast().getName();
+    Driver.printProgress("THROTTLE " + machine);
+    long startMs = ClockAnchor.readMonotonicMs();
+    throttleMachine(machine, SLOWDOWN_DURATION);
+    driver.getLog().appendEvent(new Slowdown(machine, Interval.since(startMs)));
   }
 }

@@ -19,7 +19,7 @@ final class Machine {
   private final Path logFile;
   private final CommandRunner launcher;
   private List<Object> arguments = List.of();
-  private @Nullable Process process;
+  private volatile @Nullable Process process;
 
   Machine(String name, Network network, HarnessDirectory directory, int diskMebibytes)
       throws IOException {
@@ -89,6 +89,14 @@ final class Machine {
     CommandRunner.forProgram("sh", "-c")
         .run("kill -s " + signalName + " " + getProcess().pid())
         .expectSuccess();
+  }
+
+  /** Like {@link #signalNode}, but does nothing while another fault has ended the node. */
+  void trySignalNode(String signalName) {
+    Process current = requireNonNull(process);
+    if (current.isAlive()) {
+      CommandRunner.forProgram("sh", "-c").run("kill -s " + signalName + " " + current.pid());
+    }
   }
 
   long readPeakMemoryMebibytes() throws IOException {

@@ -111,7 +111,7 @@ public final class ProcessMonitor implements AutoCloseable {
     String number = variables.get("FREEZEFRAME_ATTEMPT");
     return run == null || task == null || number == null || readText(pid, "comm").equals("cat\n")
         ? Optional.empty()
-        : Optional.of(new Owner(run, new Attempt(task, Integer.parseInt(number))));
+        : Optional.of(new Owner(run, Attempt.fromTaskId(task, Integer.parseInt(number))));
   }
 
   /** A shell that reads any pipe but the start pipe has a child, and had it before the read. */

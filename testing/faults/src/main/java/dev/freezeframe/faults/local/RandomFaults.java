@@ -65,6 +65,7 @@ final class RandomFaults {
   private final NamespaceCluster cluster;
   private final Driver driver;
   private final Random random;
+  private long placeholderCount;
 
   RandomFaults(NamespaceCluster cluster, Driver driver, Random random) {
     this.cluster = cluster;
@@ -77,8 +78,17 @@ final class RandomFaults {
     Collections.shuffle(faults, random);
     for (Fault fault : faults) {
       Thread.sleep(random.nextInt(MAX_DURATION_MS));
+      placeholderCount +=
+          cluster.getWorkers().stream()
+              .mapToLong(worker -> worker.getDisk().countPlaceholders())
+              .sum();
       applyFault(fault);
     }
+  }
+
+  /** Returns the sum, over all faults, of the workers' placeholders at the fault's start. */
+  long getPlaceholderCount() {
+    return placeholderCount;
   }
 
   private void applyFault(Fault fault) throws IOException, InterruptedException {

@@ -36,6 +36,8 @@ abstract class Scenario {
 
   static final int CYCLES_PER_BUILD = 6;
   private static final int BUILDS_PER_LONG_PAUSE = 3;
+  private static final int OCCASIONAL_CYCLE_COUNT = 5;
+  private static final int MAX_CYCLE_GAP_MS = 6000;
 
   final Driver driver;
   final Faults faults;
@@ -82,10 +84,26 @@ abstract class Scenario {
       throws IOException, InterruptedException {
     run.setBreakpoint("link-0", random.nextBoolean() ? "before" : "after");
     RandomDebugger debugger = new RandomDebugger(run, random);
+    holdOccasionalLongPause(debugger, random);
+    debugger.runCycles(CYCLES_PER_BUILD);
+    run.resumeUntilFinished();
+  }
+
+  final void holdOccasionalLongPause(RandomDebugger debugger, Random random)
+      throws InterruptedException {
     if (options.longPauseMs > 0 && random.nextInt(BUILDS_PER_LONG_PAUSE) == 0) {
       debugger.holdLongPause(Duration.ofMillis(options.longPauseMs));
     }
-    debugger.runCycles(CYCLES_PER_BUILD);
+  }
+
+  /** Attempts become late only while their run is running. */
+  static void debugOccasionally(RecordedRun run, Random random)
+      throws IOException, InterruptedException {
+    RandomDebugger debugger = new RandomDebugger(run, random);
+    for (int cycle = 0; cycle < OCCASIONAL_CYCLE_COUNT; cycle++) {
+      debugger.runCycles(1);
+      Thread.sleep(random.nextInt(MAX_CYCLE_GAP_MS));
+    }
     run.resumeUntilFinished();
   }
 

@@ -73,6 +73,37 @@ public final class ScenarioOptions {
   int replayClientCount = 0;
 
   @Option(
+      names = "--speculating-clients",
+      description = "random: the number of further runs, whose long tasks allow duplicates.")
+  int speculatingClientCount = 0;
+
+  @Option(
+      names = "--lazy-input-clients",
+      description = "random: the number of further Ninja builds, whose layers have placeholders.")
+  int lazyInputClientCount = 0;
+
+  @Option(
+      names = "--growing-clients",
+      description = "random: the number of open runs, which grow while they are debugged.")
+  int growingClientCount = 0;
+
+  @Option(
+      names = "--gdb-clients",
+      description = "random: the number of further runs, whose tasks are stepped in gdb.")
+  int gdbClientCount = 0;
+
+  @Option(
+      names = "--bazel-clients",
+      description = "random: the number of Bazel builds that are debugged at once.")
+  int bazelClientCount = 0;
+
+  @Option(
+      names = "--bazel",
+      paramLabel = "PROGRAM",
+      description = "random: the executable of Bazel 7.")
+  String bazelProgram = "bazel";
+
+  @Option(
       names = "--long-pause-ms",
       description = "random, f2: the length of a further pause in one of three builds.")
   long longPauseMs = 0;

@@ -5,10 +5,8 @@ import dev.freezeframe.api.task.TaskInfo;
 import dev.freezeframe.faults.history.ClockAnchor;
 import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.Interval;
-import dev.freezeframe.faults.history.TaskSpec;
 import dev.freezeframe.faults.load.Driver;
 import dev.freezeframe.faults.load.NinjaClient;
-import dev.freezeframe.faults.load.RandomDebugger;
 import dev.freezeframe.faults.load.RecordedRun;
 import dev.freezeframe.faults.load.Workloads;
 import java.io.IOException;
@@ -24,8 +22,6 @@ import java.util.Random;
 final class SlowMachineScenario extends Scenario {
   private static final int SLOWDOWN_COUNT = 8;
   private static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(20);
-  private static final int MAX_CYCLE_GAP_MS = 6000;
-  private static final int CYCLE_COUNT = 5;
 
   /** Further slowdowns follow, up to this count, while a move or a duplicate is missing. */
   private static final int MAX_SLOWDOWN_COUNT = 16;
@@ -81,7 +77,8 @@ final class SlowMachineScenario extends Scenario {
 
   private void debugWorkflow(Random random) throws IOException, InterruptedException {
     RecordedRun run =
-        driver.submitRun(lengthenTasks(Workloads.createBuild(options.groupCount, random), random));
+        driver.submitRun(
+            Workloads.lengthenCompiles(Workloads.createBuild(options.groupCount, random), random));
     debugOccasionally(run, random);
     run.completeRun();
     recordRemedies(run);
@@ -91,7 +88,8 @@ final class SlowMachineScenario extends Scenario {
     try (NinjaClient client = new NinjaClient(driver)) {
       RecordedRun run =
           client.startBuild(
-              lengthenTasks(Workloads.createNinjaBuild(options.groupCount, random), random),
+              Workloads.lengthenCompiles(
+                  Workloads.createNinjaBuild(options.groupCount, random), random),
               /* usesDyndep= */ false,
               random);
       debugOccasionally(run, random);
@@ -107,31 +105,5 @@ final class SlowMachineScenario extends Scenario {
         case DUPLICATED, REPLACED -> hasDuplicate = true;
       }
     }
-  }
-
-  /** Attempts become late only while their run is running. */
-  private static void debugOccasionally(RecordedRun run, Random random)
-      throws IOException, InterruptedException {
-    RandomDebugger debugger = new RandomDebugger(run, random);
-    for (int cycle = 0; cycle < CYCLE_COUNT; cycle++) {
-      debugger.runCycles(1);
-      Thread.sleep(random.nextInt(MAX_CYCLE_GAP_MS));
-    }
-    run.resumeUntilFinished();
-  }
-
-  private static List<TaskSpec> lengthenTasks(List<TaskSpec> tasks, Random random) {
-    return tasks.stream()
-        .map(
-            task ->
-                new TaskSpec(
-                    task.name(),
-                    task.producers(),
-                    task.receivers(),
-                    task.name().startsWith("compile") ? random.nextInt(100, 300) : task.tickCount(),
-                    task.batchSize(),
-                    task.cooperative(),
-                    task.outputBytes()))
-        .toList();
   }
 }

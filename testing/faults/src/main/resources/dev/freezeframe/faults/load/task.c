@@ -308,7 +308,9 @@ static void visit_words(char *words, void (*visit)(const char *)) {
 }
 
 int main(void) {
-  snprintf(self.task, sizeof self.task, "%s", get_variable("FREEZEFRAME_TASK"));
+  /* The ID of a Bazel action ends with a slash and its name. */
+  const char *task_id = get_variable("FREEZEFRAME_TASK"), *slash = strrchr(task_id, '/');
+  snprintf(self.task, sizeof self.task, "%s", slash ? slash + 1 : task_id);
   self.attempt = atoi(get_variable("FREEZEFRAME_ATTEMPT"));
   REQUIRE(getrandom(&self.nonce, sizeof self.nonce, 0) == sizeof self.nonce, "getrandom failed");
   tick_ms = atol(get_variable("TICK_MS"));

@@ -8,6 +8,7 @@ import dev.freezeframe.faults.history.Event.BlobCollection;
 import dev.freezeframe.faults.history.Event.DeletionReply;
 import dev.freezeframe.faults.history.Event.RunListing;
 import dev.freezeframe.faults.history.Event.Submission;
+import dev.freezeframe.faults.history.RunKind;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -52,7 +53,8 @@ class DeletionCheckTest extends SampleHistoryFixture {
   @Test
   void detectsReusedRunId() throws IOException {
     history.events.put(
-        "second submission", new Submission(RUN, createInterval(8000), 50, false, List.of()));
+        "second submission",
+        new Submission(RUN, createInterval(8000), 50, RunKind.WORKFLOW, List.of()));
     expectViolation(DELETION, "several submissions");
   }
 

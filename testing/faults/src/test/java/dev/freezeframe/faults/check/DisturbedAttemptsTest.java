@@ -386,7 +386,7 @@ class DisturbedAttemptsTest extends SampleHistoryFixture {
     List<TaskSpec> tasks =
         old.tasks().stream().map(task -> task.name().equals(name) ? replacement : task).toList();
     history.events.put(
-        "submission", new Submission(old.run(), old.time(), old.tickMs(), old.ninja(), tasks));
+        "submission", new Submission(old.run(), old.time(), old.tickMs(), old.kind(), tasks));
   }
 
   private void putLateFirstHeartbeat(long processStartMs, long heartbeatMs) {

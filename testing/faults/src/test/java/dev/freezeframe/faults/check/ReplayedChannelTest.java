@@ -21,6 +21,7 @@ import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Event.Outcome;
 import dev.freezeframe.faults.history.Event.Submission;
 import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.history.RunKind;
 import dev.freezeframe.faults.history.TaskSpec;
 import java.io.IOException;
 import java.util.HashMap;
@@ -139,7 +140,8 @@ class ReplayedChannelTest extends SampleHistoryFixture {
         List.of(
             new TaskSpec(sender, List.of(), List.of("sink"), 8, 1, true, history.outputBytes),
             new TaskSpec("sink", List.of(), List.of(), 8, 1, true, history.outputBytes));
-    history.events.put("submission", new Submission(RUN, createInterval(0), 50, false, tasks));
+    history.events.put(
+        "submission", new Submission(RUN, createInterval(0), 50, RunKind.WORKFLOW, tasks));
     history.putCommand("pause", 900, CommandKind.PAUSE, 0, Outcome.ACKNOWLEDGED, 1);
     history.putStatus("frozen", 900, 1, RunState.FROZEN);
     putCut(1, new ChannelInfo(sender, 1, "sink", 1, 5L, 3L, 2L, null));

@@ -29,6 +29,7 @@ import dev.freezeframe.faults.history.Event.Submission;
 import dev.freezeframe.faults.history.EventLog;
 import dev.freezeframe.faults.history.History;
 import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.history.RunKind;
 import dev.freezeframe.faults.history.Stamp;
 import dev.freezeframe.faults.history.TaskSpec;
 import java.io.IOException;
@@ -104,13 +105,17 @@ final class SampleHistory {
 
   /** {@code sourceFiles} are read by the task {@code source}. */
   void putSubmission(boolean isNinja, List<String> sourceFiles) {
+    putSubmission(isNinja ? RunKind.NINJA : RunKind.WORKFLOW, sourceFiles);
+  }
+
+  void putSubmission(RunKind kind, List<String> sourceFiles) {
     events.put(
         "submission",
         new Submission(
             RUN,
             createInterval(0),
             TICK_MS,
-            isNinja,
+            kind,
             List.of(
                 createTask("source", sourceFiles, List.of("sink")),
                 createTask("sink", List.of(), List.of()),
