@@ -60,7 +60,6 @@ for the rest of the attempt. That was not reproduced, and nothing was changed. V
 
 ## After virtual time
 
-- At a load of 270, `RandomCgroupFaultsIT` once reported lost artifacts. One copy was corrupted, and the other holder's restart outlasted its fence, so short producers rightly ran again. The P5 checker does not know that rule, and flags the rerun.
 - A stop that stays unconfirmed only because a thread lacks a CPU discards nothing, although the task's other threads are held meanwhile with their clocks running. One of them could miss a deadline.
 - `RootObservationTest#signalStillEndsTheOpenOfAFifo` failed once under load, in an import after its timer had started. glibc's `opendir` sets the call's number three instructions before `syscall`, so the call
   cannot be restarted, and a worker would run the attempt again without the filter. The test now imports first.

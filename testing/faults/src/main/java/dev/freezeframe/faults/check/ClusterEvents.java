@@ -1,5 +1,6 @@
 package dev.freezeframe.faults.check;
 
+import dev.freezeframe.faults.history.Event.BlobCorruption;
 import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Drain;
@@ -20,6 +21,7 @@ record ClusterEvents(
     List<HostLoad> hostLoads,
     List<CoordinatorOutage> coordinatorOutages,
     List<DiskLoss> diskLosses,
+    List<BlobCorruption> corruptions,
     List<Drain> drains,
     List<RunListing> runListings) {
   private static final long MAX_REPAIR_MS = 60_000;

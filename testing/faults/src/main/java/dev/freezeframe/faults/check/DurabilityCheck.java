@@ -119,6 +119,10 @@ final class DurabilityCheck extends RunCheck {
     boolean wasRecomputed =
         !run.findFinalAttempt(attempt.task()).orElse(attempt).equals(attempt)
             && !causes.isSupersededByRestart(attempt);
+    if (wasRecomputed && causes.mayHaveLostAllCopies(attempt)) {
+      report.addCount("artifacts recomputed after the loss of both copies", 1);
+      return false;
+    }
     return wasRecomputed
         && !(causes.hasLaterLossUpstream(attempt)
             && causes.countUnexplainedReruns(attempt.task()) == 0);

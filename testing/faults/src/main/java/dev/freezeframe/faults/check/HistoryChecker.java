@@ -41,6 +41,7 @@ public final class HistoryChecker {
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
+            new ArrayList<>(),
             new ArrayList<>());
     Map<String, List<Event.OfRun>> eventsByRun = new LinkedHashMap<>();
     Report report = new Report();
@@ -51,6 +52,7 @@ public final class HistoryChecker {
         case Event.HostLoad load -> cluster.hostLoads().add(load);
         case CoordinatorOutage outage -> cluster.coordinatorOutages().add(outage);
         case DiskLoss loss -> cluster.diskLosses().add(loss);
+        case Event.BlobCorruption corruption -> cluster.corruptions().add(corruption);
         case Drain drain -> cluster.drains().add(drain);
         case RunListing listing -> cluster.runListings().add(listing);
         case Event.OfReuse reuse -> ReuseCheck.checkEvent(reuse, report);
@@ -95,8 +97,7 @@ public final class HistoryChecker {
   private static void checkRun(
       RunRecords run, ClusterEvents cluster, long stopToleranceMs, Report report) {
     RerunCauses causes =
-        new RerunCauses(
-            run, cluster.outages(), new DisturbedAttempts(run, cluster, stopToleranceMs));
+        new RerunCauses(run, cluster, new DisturbedAttempts(run, cluster, stopToleranceMs));
     List.of(
             new FreezeCheck(run, report),
             new CutCheck(run, report),

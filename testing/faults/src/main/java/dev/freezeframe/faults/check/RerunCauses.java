@@ -39,8 +39,10 @@ final class RerunCauses {
   private final Set<Attempt> exposedToFullDisk;
   private final Map<Attempt, Long> savedMsByAttempt;
   private final DisturbedAttempts disturbances;
+  private final LostCopies lostCopies;
 
-  RerunCauses(RunRecords run, List<Outage> allOutages, DisturbedAttempts disturbances) {
+  RerunCauses(RunRecords run, ClusterEvents cluster, DisturbedAttempts disturbances) {
+    lostCopies = new LostCopies(run, cluster);
     this.disturbances = disturbances;
     this.run = run;
     Interval lifetime =
@@ -50,7 +52,8 @@ final class RerunCauses {
                 .mapToLong(end -> end.time().endMs())
                 .findFirst()
                 .orElse(RunRecords.END_OF_TIME_MS));
-    outages = allOutages.stream().filter(outage -> outage.time().overlaps(lifetime)).toList();
+    outages =
+        cluster.outages().stream().filter(outage -> outage.time().overlaps(lifetime)).toList();
     restarts = run.listAcceptedRestarts().stream().map(CommandReply::command).collect(toSet());
     supersededByRestart =
         run.listAcceptedRestarts().stream()
@@ -69,6 +72,12 @@ final class RerunCauses {
 
   boolean isSupersededByRestart(Attempt attempt) {
     return supersededByRestart.contains(attempt);
+  }
+
+  boolean mayHaveLostAllCopies(Attempt saved) {
+    return savedMsByAttempt.containsKey(saved)
+        && !isSupersededByRestart(saved)
+        && lostCopies.mayHaveLostAllCopies(saved);
   }
 
   boolean maySupersede(CommandReply restart, Attempt attempt) {
@@ -161,14 +170,16 @@ final class RerunCauses {
     return disturbances.listFalseReports(task, listUnsavedAttempts(task));
   }
 
-  /** The result of a disturbed attempt is lost too. */
+  /** The result of a disturbed attempt is lost too, and so is one without a copy. */
   private List<Attempt> listPossiblyLostAttempts(String task) {
     List<Attempt> unsaved = listUnsavedAttempts(task);
     List<Attempt> disturbed =
         disturbances.selectDisturbed(
             task, unsaved.stream().filter(attempt -> !mayHaveBeenLost(attempt)).toList());
-    return unsaved.stream()
-        .filter(attempt -> disturbed.contains(attempt) || mayHaveBeenLost(attempt))
+    return Stream.concat(
+            unsaved.stream()
+                .filter(attempt -> disturbed.contains(attempt) || mayHaveBeenLost(attempt)),
+            listEarlierAttempts(task).filter(this::mayHaveLostAllCopies))
         .toList();
   }
 

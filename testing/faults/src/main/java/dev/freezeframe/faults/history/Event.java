@@ -117,6 +117,9 @@ public sealed interface Event {
   /** A time in which the disk of a machine may have been wiped or rolled back. */
   record DiskLoss(String machine, Interval time) implements Event {}
 
+  /** A time in which every blob on the disk of a machine was overwritten. */
+  record BlobCorruption(String machine, Interval time) implements Event {}
+
   /**
    * The last status of a drain.
    *

@@ -36,6 +36,7 @@ public final class EventLog implements AutoCloseable {
         Outage.class,
         Event.Slowdown.class,
         Event.HostLoad.class,
+        Event.BlobCorruption.class,
         CoordinatorOutage.class,
         DiskLoss.class,
         Drain.class,

@@ -1,5 +1,6 @@
 package dev.freezeframe.faults.history;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -16,6 +17,23 @@ public record Interval(long startMs, long endMs) {
 
   public boolean overlaps(Interval other) {
     return startMs <= other.endMs && other.startMs <= endMs;
+  }
+
+  /** Returns the common part, whose length is negative if there is none. */
+  public Interval intersect(Interval other) {
+    return new Interval(Math.max(startMs, other.startMs), Math.min(endMs, other.endMs));
+  }
+
+  /** Returns the union of {@code intervals} as disjoint ones. */
+  public static List<Interval> mergeOverlapping(List<Interval> intervals) {
+    List<Interval> merged = new ArrayList<>();
+    for (Interval next :
+        intervals.stream().sorted(Comparator.comparingLong(Interval::startMs)).toList()) {
+      Interval last =
+          !merged.isEmpty() && merged.getLast().overlaps(next) ? merged.removeLast() : next;
+      merged.add(new Interval(last.startMs, Math.max(last.endMs, next.endMs)));
+    }
+    return merged;
   }
 
   public boolean contains(long timeMs) {

@@ -34,7 +34,8 @@ public final class BazelClient implements AutoCloseable {
       def _run_task(context):
           output = context.actions.declare_file(context.label.name)
           context.actions.run(
-              executable = "./task",
+              executable = "/bin/sh",
+              arguments = ["-c", "exec ./task"],
               inputs = context.files.srcs,
               outputs = [output],
               env = context.attr.env,

@@ -1,6 +1,7 @@
 package dev.freezeframe.faults.local;
 
 import dev.freezeframe.faults.history.ClockAnchor;
+import dev.freezeframe.faults.history.Event.BlobCorruption;
 import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.DiskLoss;
 import dev.freezeframe.faults.history.Event.Outage;
@@ -99,6 +100,7 @@ final class RandomFaults {
     Driver.printProgress(fault.action() + " " + machines + " for " + durationMs + " ms");
     long startMs = ClockAnchor.readMonotonicMs();
     machines.forEach(machine -> beginFault(fault.action(), machine));
+    long begunMs = ClockAnchor.readMonotonicMs();
     Thread.sleep(durationMs);
     for (Machine machine : machines) {
       endFault(fault.action(), machine);
@@ -114,7 +116,11 @@ final class RandomFaults {
       driver
           .getLog()
           .appendEvent(new Outage(machine.getName(), Interval.since(startMs), isPartition));
-      if (fault.target() == Target.FIRST_WORKER && fault.action() != Action.CORRUPT_BLOBS) {
+      if (fault.action() == Action.CORRUPT_BLOBS) {
+        driver
+            .getLog()
+            .appendEvent(new BlobCorruption(machine.getName(), new Interval(startMs, begunMs)));
+      } else if (fault.target() == Target.FIRST_WORKER) {
         driver.getLog().appendEvent(new DiskLoss(machine.getName(), Interval.since(startMs)));
       }
     }

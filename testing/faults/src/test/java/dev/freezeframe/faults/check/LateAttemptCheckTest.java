@@ -10,10 +10,13 @@ import dev.freezeframe.faults.history.Event;
 import dev.freezeframe.faults.history.Event.LateAttempt;
 import dev.freezeframe.faults.history.Event.Slowdown;
 import dev.freezeframe.faults.history.Interval;
+import dev.freezeframe.faults.history.RunKind;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The first attempt of {@code other} executes on the slow machine-1, and the second elsewhere. */
 class LateAttemptCheckTest extends SampleHistoryFixture {
@@ -55,9 +58,17 @@ class LateAttemptCheckTest extends SampleHistoryFixture {
     expectViolation(PROGRESS, "replaced without a delay");
   }
 
-  @Test
-  void workflowTaskAllowsNoDuplicate() throws IOException {
-    history.putSubmission(/* isNinja= */ false, List.of());
+  @ParameterizedTest
+  @EnumSource(names = {"SPECULATIVE", "BAZEL"})
+  void otherTasksAllowADuplicate(RunKind kind) throws IOException {
+    history.putSubmission(kind, List.of());
+    expectNoViolation();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WORKFLOW", "GROWING"})
+  void workflowTaskAllowsNoDuplicate(RunKind kind) throws IOException {
+    history.putSubmission(kind, List.of());
 
     expectViolation(P6_SUPERSEDED_OUTPUTS, "allows no duplicate");
   }
