@@ -48,7 +48,11 @@ class DebugCycleIT {
   @Test
   void withTheCgroupFreezer() throws Exception {
     try (TemporaryCgroup cgroup = TemporaryCgroup.createOrSkipTest()) {
-      runDebugCycle(createCluster("--cgroup-directory", cgroup.path()));
+      runDebugCycle(
+          createCluster("--cgroup-directory", cgroup.path()),
+          () ->
+              assertThat(cgroup.countOccupiedCgroups())
+                  .isGreaterThanOrEqualTo(BYSTANDER_SCRIPTS.size()));
     }
   }
 
@@ -58,9 +62,14 @@ class DebugCycleIT {
   }
 
   private static void runDebugCycle(TestCluster cluster) throws InterruptedException {
+    runDebugCycle(cluster, () -> {});
+  }
+
+  private static void runDebugCycle(TestCluster cluster, Runnable checkWhileFrozen)
+      throws InterruptedException {
     try (cluster) {
       try {
-        fixBrokenLink(cluster.start());
+        fixBrokenLink(cluster.start(), checkWhileFrozen);
       } catch (AssertionError | RuntimeException e) {
         cluster.printNodeLogs();
         throw e;
@@ -68,7 +77,8 @@ class DebugCycleIT {
     }
   }
 
-  private static void fixBrokenLink(TestCluster cluster) throws InterruptedException {
+  private static void fixBrokenLink(TestCluster cluster, Runnable checkWhileFrozen)
+      throws InterruptedException {
     TaskProbe probe = cluster.createProbe();
     String[] bystanders = BYSTANDER_SCRIPTS.keySet().toArray(String[]::new);
     TestRun run = createWorkflow(cluster, probe).submit();
@@ -79,6 +89,7 @@ class DebugCycleIT {
     assertThat(formatRows(run.waitUntilFrozen().path("breakpoint_hits"), "task"))
         .containsExactly("link");
     probe.expectNoHeartbeats(bystanders);
+    checkWhileFrozen.run();
     assertThat(run.runJson("inspect", "link").path("command").asText()).contains("cc main.o");
     assertThat(cluster.getCli().run("logs", run.id(), "link").expectSuccess().stdout())
         .contains("cbrt");

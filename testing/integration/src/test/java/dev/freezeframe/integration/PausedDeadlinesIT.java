@@ -115,7 +115,7 @@ class PausedDeadlinesIT {
     String script =
         """
         (wait_for_gate end; : >done) &
-        for index in 1 2 3 4; do [ -e done ] || { sleep 1.5 & echo >>$PROBE/ready; wait $!; }; done
+        for index in 1 2 3 4; do [ -e done ] || { sleep 1.9 & echo >>$PROBE/ready; wait $!; }; done
         if [ -e done ]; then printf complete; else printf truncated; fi >result
         echo >>$PROBE/ready; wait
         """;
@@ -124,7 +124,9 @@ class PausedDeadlinesIT {
 
     probe.waitForLines("ready", 1);
     for (int index = 1; index <= 4; index++) {
-      holdPause(run, Duration.ofMillis(1500));
+      holdPause(run, Duration.ofMillis(1900));
+      // If the pause has ended a sleep, the next one has to begin before the next pause.
+      Thread.sleep(200);
     }
 
     assertDeadlineIsMet(run);
