@@ -1,10 +1,9 @@
 package dev.freezeframe.faults.check;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.freezeframe.faults.history.Attempt;
 import dev.freezeframe.faults.history.Event.CoordinatorOutage;
 import dev.freezeframe.faults.history.Event.HolderReply;
+import dev.freezeframe.faults.history.Event.Holders;
 import dev.freezeframe.faults.history.Event.Outage;
 import dev.freezeframe.faults.history.Execution;
 import dev.freezeframe.faults.history.Interval;
@@ -32,25 +31,27 @@ record LostCopies(RunRecords run, ClusterEvents cluster) {
         new Interval(
             execution.get().getLifetime().endMs() - run.getClockToleranceMs(),
             run.findReplacementMs(saved) + run.getClockToleranceMs());
-    Set<String> holders = findListedHolders(saved);
     List<Unavailability> candidates =
-        Stream.concat(streamOutages(stored), streamDamage(stored))
-            .filter(copy -> holders.isEmpty() || holders.contains(copy.machine()))
-            .toList();
+        Stream.concat(streamOutages(stored), streamDamage(stored)).toList();
     return candidates.stream()
         .anyMatch(
             first ->
                 candidates.stream()
                     .filter(second -> !second.machine().equals(first.machine()))
-                    .anyMatch(second -> isLongEnough(first.time().intersect(second.time()))));
+                    .filter(second -> isLongEnough(first.time().intersect(second.time())))
+                    .anyMatch(
+                        second -> mayBeHolders(saved, Set.of(first.machine(), second.machine()))));
   }
 
-  private Set<String> findListedHolders(Attempt saved) {
-    return run.listEvents(HolderReply.class).stream()
-        .flatMap(listing -> listing.holders().stream())
-        .filter(holders -> holders.attempt().equals(saved))
-        .flatMap(holders -> holders.machines().stream())
-        .collect(toSet());
+  /** Any machines may hold an output that no listing has shown. */
+  private boolean mayBeHolders(Attempt saved, Set<String> machines) {
+    List<Set<String>> listedHolders =
+        run.listEvents(HolderReply.class).stream()
+            .flatMap(listing -> listing.holders().stream())
+            .filter(holders -> holders.attempt().equals(saved))
+            .map(Holders::machines)
+            .toList();
+    return listedHolders.isEmpty() || listedHolders.stream().anyMatch(machines::containsAll);
   }
 
   /** Polling records one outage as a series of adjoining ones. */

@@ -94,6 +94,14 @@ class LostCopiesTest extends SampleHistoryFixture {
     expectLoss();
   }
 
+  @Test
+  void detectsRerunAfterOutageOfAFormerHolderAndItsReplacement() throws IOException {
+    putHolders("machine-1", "machine-3");
+    history.events.put("earlier holders", history.events.get("holders"));
+    putHolders("machine-2", "machine-3");
+    expectLoss();
+  }
+
   private void expectLoss() throws IOException {
     expectViolation(P5_DURABLE_ARTIFACTS, "the saved artifact of other#1 was lost");
   }
