@@ -63,6 +63,7 @@ SIGKILL for 4 of 12 one-slot workers at 40%, on 8 shared cores at a load of 100 
 
 **The required 2 is missed whenever a needed output has lost both copies.** In the build of 44.9 s, the workers died at 9 s and were fenced at 24 s, but the producers ran again only at 35 to 41 s.
 A bundle becomes unhealthy at the fence, so `LossDetector` began its 10 s there, and counted the consumers' wait until then as work.
+The wait now counts from the holders' outage. Three such builds then took 26.6, 27.8 and 28.1 s, at a load of 50 to 90: 1.4 to 1.5 times those without. Only the first, with 12 reruns, had lost an output.
 
 ## Memory limits
 

@@ -116,6 +116,7 @@ final class BundleRepairer {
     if (coversLeavingWorkers && !cluster.leavingWorkers().isEmpty()) {
       releaseLeavingWorkers(cluster, unhealthy, unrecordedLogs, planner);
     }
+    losses.recordOutages(cluster, context.thread().getNanoTime());
     List<AttemptId> lostAttempts =
         losses.selectLosses(
             unhealthy, planner, context.thread().getNanoTime(), context.ports().getWallTimeMs());

@@ -1,15 +1,18 @@
 package dev.freezeframe.coordinator.storage.maintenance;
 
+import dev.freezeframe.coordinator.control.ClusterView;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.RunView;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,11 +34,33 @@ final class LossDetector {
   private static final int MAX_AFFECTED_TASK_COUNT = 1000;
 
   private final long gracePeriodMs;
-  private final GraceTimers<AttemptId> timers;
+  private final GraceTimers<AttemptId> timers = new GraceTimers<>(Duration.ZERO);
+
+  /** When each worker was first seen to be unreachable. */
+  private final Map<WorkerId, Long> outageStartNanos = new HashMap<>();
 
   LossDetector(Duration gracePeriod) {
     this.gracePeriodMs = gracePeriod.toMillis();
-    this.timers = new GraceTimers<>(gracePeriodMs < MIN_WAIT.toMillis() ? gracePeriod : MIN_WAIT);
+  }
+
+  /** A bundle becomes unhealthy only when its holders are fenced, long after their outage began. */
+  void recordOutages(ClusterView cluster, long nowNanos) {
+    Set<WorkerId> unreachable = new HashSet<>(cluster.workers().keySet());
+    unreachable.removeAll(cluster.reachableWorkers());
+    outageStartNanos.keySet().retainAll(unreachable);
+    unreachable.forEach(worker -> outageStartNanos.putIfAbsent(worker, nowNanos));
+  }
+
+  /** Returns for how long no holder of the bundle has been available. */
+  private long getWaitedMs(AttemptId attempt, BundleReference bundle, long nowNanos) {
+    long outageNanos =
+        bundle.saved().getHoldersList().stream()
+            .mapToLong(
+                holder -> nowNanos - outageStartNanos.getOrDefault(WorkerId.of(holder), nowNanos))
+            .min()
+            .orElse(0);
+    return TimeUnit.NANOSECONDS.toMillis(
+        Math.max(outageNanos, nowNanos - timers.getStartNanos(attempt)));
   }
 
   /** Takes all unhealthy bundles, and returns the attempts that should run again now. */
@@ -48,9 +73,11 @@ final class LossDetector {
           .filter(_ -> !planner.isAvailable(bundle.saved()))
           .ifPresent(attempt -> unavailable.put(attempt, bundle));
     }
+    timers.selectExpired(unavailable.keySet(), nowNanos);
+    long minWaitMs = Math.min(gracePeriodMs, MIN_WAIT.toMillis());
     unavailable
-        .keySet()
-        .retainAll(new HashSet<>(timers.selectExpired(unavailable.keySet(), nowNanos)));
+        .entrySet()
+        .removeIf(entry -> getWaitedMs(entry.getKey(), entry.getValue(), nowNanos) < minWaitMs);
     unavailable.values().removeIf(bundle -> !bundle.needsRebuild());
     // When many workers are gone together, the reruns compete for the slots that are left.
     long totalMs = 0;
@@ -62,7 +89,7 @@ final class LossDetector {
     List<AttemptId> losses = new ArrayList<>();
     unavailable.forEach(
         (attempt, bundle) -> {
-          long waitedMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - timers.getStartNanos(attempt));
+          long waitedMs = getWaitedMs(attempt, bundle, nowNanos);
           if (waitedMs >= gracePeriodMs
               || (waitedMs >= queueingMs
                   && planner.areHoldersGone(bundle.saved())

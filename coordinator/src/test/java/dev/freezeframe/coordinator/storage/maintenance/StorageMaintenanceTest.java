@@ -115,6 +115,19 @@ class StorageMaintenanceTest {
   }
 
   @Test
+  void waitForLostHoldersCountsFromTheirOutageAndNotFromTheirFence() {
+    reachableWorkers.removeAll(Set.of(new WorkerId("a"), new WorkerId("b")));
+    advanceSeconds(15);
+    assertThat(records).isEmpty();
+
+    fenceWorker("a");
+    fenceWorker("b");
+    advanceSeconds(2);
+
+    assertThat(records).anyMatch(LogRecord::hasArtifactsLost);
+  }
+
+  @Test
   void replacesTheCopyOfARestartedHolderThatCannotBeAudited() {
     cutOffWorkers.add("a");
 
