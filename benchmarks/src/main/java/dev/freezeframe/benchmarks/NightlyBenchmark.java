@@ -1,5 +1,9 @@
 package dev.freezeframe.benchmarks;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
+import dev.freezeframe.api.run.RunStatus;
 import dev.freezeframe.benchmarks.report.Figures;
 import dev.freezeframe.benchmarks.report.LowerBound;
 import dev.freezeframe.benchmarks.report.MachineFigures;
@@ -9,6 +13,7 @@ import dev.freezeframe.benchmarks.run.BenchmarkRun;
 import dev.freezeframe.benchmarks.run.DebugCycle;
 import dev.freezeframe.benchmarks.run.Freeze;
 import dev.freezeframe.benchmarks.run.Progress;
+import dev.freezeframe.benchmarks.run.RunVerifier;
 import dev.freezeframe.benchmarks.run.VerifiedRun;
 import dev.freezeframe.benchmarks.workload.NightlyWorkloadGenerator;
 import dev.freezeframe.benchmarks.workload.Workload;
@@ -17,6 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -86,14 +93,25 @@ final class NightlyBenchmark extends Benchmark {
     if (debugsLink) {
       debugLink(run, figures.getSection("link"));
     }
-    if (maxPauseCount > 0) {
-      pauseUntilFinished(run, figures.getSection("pause"));
-    }
+    List<Freeze> freezes =
+        maxPauseCount > 0 ? pauseUntilFinished(run, figures.getSection("pause")) : List.of();
     run.finishRun();
     putWallTime(figures.getSection("nightly"), run, bound);
+    if (!freezes.isEmpty()) {
+      putFinalFreezes(figures.getSection("pause"), freezes, run);
+    }
     MachineFigures.putProfile(figures.getSection("machines"), context.readMachineProfile(run));
 
     manyRuns.stopAndReport(context, figures);
+    int lostWorkerCount = run.listLostWorkers().size();
+    if (lostWorkerCount > 0) {
+      figures.getSection("faults").putCount("lost_workers", lostWorkerCount);
+      RunVerifier.waitForRepair(run);
+      figures
+          .getSection("faults")
+          .putValue(
+              "submit_to_repaired_s", (System.currentTimeMillis() - run.getSubmitTimeMs()) / 1e3);
+    }
     VerifiedRun verified = context.completeMainRun(run, figures);
     figures.putCount(
         "submit_to_first_start_ms", verified.getFirstStartTimeMs() - run.getSubmitTimeMs());
@@ -105,19 +123,35 @@ final class NightlyBenchmark extends Benchmark {
   private void debugLink(BenchmarkRun run, Figures section) throws InterruptedException {
     int breakpointId = run.setBreakpoint("link/*", "after");
     Freeze freeze = run.waitForBreakpoint();
-    String taskId = freeze.frozenStatus().orElseThrow().breakpointHits().getFirst().task();
-    long hitTimeMs = run.findLoggedTimeMs(taskId, "finished").orElseThrow();
+    String taskId = freeze.pausedStatus().orElseThrow().breakpointHits().getFirst().task();
+    if (!freeze.isMiss()) {
+      long hitTimeMs = run.findLoggedTimeMs(taskId, "finished").orElseThrow();
+      section.putCount("hit_to_frozen_ms", freeze.replyTimeMs() - hitTimeMs);
+    }
     run.deleteBreakpoint(breakpointId);
+    Progress.printLine(
+        "%s: holding the freeze for %d s at %s on %s"
+            .formatted(run.getId(), linkHoldSeconds, taskId, run.getWorker(taskId)));
     Thread.sleep(Duration.ofSeconds(linkHoldSeconds));
+    RunStatus status = run.getStatus();
+    section.putText(
+        "after_hold",
+        "%s, %d tasks missing, %d tasks lost, %d workers unreachable"
+            .formatted(
+                status.state(),
+                status.missingTasks().size(),
+                status.lostTasks().size(),
+                status.unreachableWorkers().size()));
     DebugCycle cycle = DebugCycle.completeCycle(run, freeze, taskId);
-    section.putCount("hit_to_frozen_ms", freeze.replyTimeMs() - hitTimeMs);
     section.putValue("inspect_ms", cycle.inspectMs());
     section.putValue("restart_ms", cycle.restartMs());
   }
 
-  private void pauseUntilFinished(BenchmarkRun run, Figures section) throws InterruptedException {
+  private List<Freeze> pauseUntilFinished(BenchmarkRun run, Figures section)
+      throws InterruptedException {
     RandomGenerator random = new SplittableRandom(options.seed);
     List<Freeze> freezes = new ArrayList<>();
+    Progress.printLine(run.getId() + ": beginning the random pauses");
     while (freezes.size() < maxPauseCount) {
       Thread.sleep(random.nextLong(2 * intervalMs + 1));
       Freeze freeze = run.pauseRun();
@@ -129,7 +163,19 @@ final class NightlyBenchmark extends Benchmark {
       section.putValue("first_ms", freezes.getFirst().getSampleMs());
       RunFigures.putFreezes(section, freezes);
     }
-    RunFigures.putSlowestFreezes(section, freezes);
+    return freezes;
+  }
+
+  /** No freeze can be complete while a lost worker has a task, so those freezes count apart. */
+  private static void putFinalFreezes(Figures section, List<Freeze> freezes, BenchmarkRun run) {
+    Set<String> lostWorkers = run.listLostWorkers();
+    Map<Boolean, List<Freeze>> freezesByLoss =
+        freezes.stream().collect(partitioningBy(freeze -> freeze.isMissingOnly(lostWorkers)));
+    List<Freeze> otherFreezes = requireNonNull(freezesByLoss.get(false));
+    RunFigures.putFreezes(section, otherFreezes);
+    RunFigures.putSlowestFreezes(section, otherFreezes);
+    section.putDistribution(
+        "report_of_lost_workers_ms", requireNonNull(freezesByLoss.get(true)), Freeze::latencyMs);
   }
 
   private static void putWallTime(Figures section, BenchmarkRun run, LowerBound bound) {

@@ -2,9 +2,12 @@ package dev.freezeframe.benchmarks.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 
-import dev.freezeframe.api.Json;
 import dev.freezeframe.api.breakpoint.BreakpointRequest;
+import dev.freezeframe.api.cluster.NodeInfo;
 import dev.freezeframe.api.command.CommandRequest;
 import dev.freezeframe.api.command.RestartResult;
 import dev.freezeframe.api.inspection.ChannelInfo;
@@ -35,11 +38,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -98,9 +106,9 @@ public final class BenchmarkRun {
     return client.listTasks(id, TaskQuery.ALL.withGlob(glob)).tasks();
   }
 
-  /** Returns the worker of the task's current attempt, which must have been placed. */
+  /** Returns the worker of the task's current attempt, or "none" if that has not been placed. */
   public String getWorker(String taskId) {
-    return requireNonNull(listTasks(taskId).getFirst().worker());
+    return requireNonNullElse(listTasks(taskId).getFirst().worker(), "none");
   }
 
   /** Waits until every live task has been placed and has its inputs. */
@@ -137,19 +145,29 @@ public final class BenchmarkRun {
     return measureFreeze(() -> client.pauseRun(id, request));
   }
 
+  /** The freeze is a miss if it stays partial for the timeout of a pause. */
   public Freeze waitForBreakpoint() {
-    return measureFreeze(() -> waitForState(WaitCondition.FROZEN, RunState.FROZEN));
+    return measureFreeze(
+        () -> {
+          RunStatus status = waitForState(WaitCondition.FROZEN, RunState::isPaused, "paused");
+          return status.state() == RunState.FROZEN
+              ? status
+              : client.waitForRun(id, WaitCondition.FROZEN, timeouts.pauseTimeout());
+        });
   }
 
   /** Holds the freeze until a task that still ran would have written a heartbeat, then resumes. */
   public FreezeWindow holdAndResume(Freeze freeze) throws InterruptedException {
     Thread.sleep(
         timeouts.holdTime().minusMillis(System.currentTimeMillis() - freeze.replyTimeMs()));
-    FreezeWindow window = new FreezeWindow(freeze.replyTimeMs(), System.currentTimeMillis());
-    if (!freeze.isMiss()) {
+    Set<String> missingTaskIds =
+        freeze.listMissingTasks().stream().map(RunStatus.MissingTask::task).collect(toSet());
+    FreezeWindow window =
+        new FreezeWindow(freeze.replyTimeMs(), System.currentTimeMillis(), missingTaskIds);
+    if (freeze.pausedStatus().isPresent()) {
       freezeWindows.add(window);
     }
-    if (!freeze.isMiss() || getStatus().state().isPaused()) {
+    if (freeze.pausedStatus().isPresent() || getStatus().state().isPaused()) {
       resumeRun();
     }
     return window;
@@ -191,7 +209,7 @@ public final class BenchmarkRun {
                     .setCommand(workload.formatGateExitCommand())
                     .build())
         .ifPresent(request -> client.restartTask(id, request));
-    return waitForState(WaitCondition.FINISHED, RunState.SUCCEEDED);
+    return waitForState(WaitCondition.FINISHED, RunState.SUCCEEDED::equals, "succeeded");
   }
 
   public void cancelIfUnfinished() {
@@ -228,6 +246,50 @@ public final class BenchmarkRun {
     return line.find() ? OptionalLong.of(Long.parseLong(line.group(1))) : OptionalLong.empty();
   }
 
+  /** Waits until the log of the task's current attempt has {@code event}, and returns its time. */
+  public long waitForLoggedTimeMs(String taskId, String event) throws InterruptedException {
+    AtomicLong timeMs = new AtomicLong();
+    waitForCondition(
+        taskId + " has " + event,
+        () -> {
+          try {
+            OptionalLong loggedMs = findLoggedTimeMs(taskId, event);
+            loggedMs.ifPresent(timeMs::set);
+            return loggedMs.isPresent();
+          } catch (ClientException e) {
+            // The log of an attempt is unavailable while its worker is.
+            Progress.printLine(id + ": " + e.getMessage());
+            return false;
+          }
+        });
+    return timeMs.get();
+  }
+
+  /** Returns the IDs of the workers that are unreachable or fenced. */
+  public Set<String> listLostWorkers() {
+    return listLostNames(NodeInfo::id);
+  }
+
+  /** Returns the machines whose workers all are unreachable or fenced. */
+  Set<String> listLostMachines() {
+    return listLostNames(NodeInfo::machine);
+  }
+
+  private Set<String> listLostNames(Function<NodeInfo, String> nameFunction) {
+    List<NodeInfo> workers =
+        client.listNodes().nodes().stream()
+            .filter(node -> node.role() == NodeInfo.Role.WORKER)
+            .toList();
+    Set<String> names = workers.stream().map(nameFunction).collect(toCollection(HashSet::new));
+    workers.stream()
+        .filter(
+            node ->
+                node.state() != NodeInfo.State.UNREACHABLE && node.state() != NodeInfo.State.FENCED)
+        .map(nameFunction)
+        .forEach(names::remove);
+    return names;
+  }
+
   List<ArtifactInfo> listArtifacts() {
     return client.listArtifacts(id).artifacts();
   }
@@ -252,30 +314,39 @@ public final class BenchmarkRun {
     Stopwatch stopwatch = Stopwatch.start();
     try {
       RunStatus status = request.get();
-      if (status.state() == RunState.FROZEN) {
-        return new Freeze(
-            stopwatch.getElapsedMs(), System.currentTimeMillis(), Optional.of(status));
+      Freeze freeze =
+          new Freeze(
+              stopwatch.getElapsedMs(),
+              System.currentTimeMillis(),
+              Optional.of(status).filter(_ -> status.state().isPaused()));
+      if (freeze.isMiss()) {
+        Progress.printLine(
+            "%s: miss: %d tasks are missing, on %s"
+                .formatted(
+                    id,
+                    status.missingTasks().size(),
+                    status.missingTasks().stream()
+                        .map(task -> task.worker() + " (" + task.reason() + ")")
+                        .distinct()
+                        .sorted()
+                        .toList()));
       }
-      Progress.printLine(
-          "%s: miss: %d tasks are missing, such as %s"
-              .formatted(
-                  id,
-                  status.missingTasks().size(),
-                  status.missingTasks().stream().limit(3).toList()));
+      return freeze;
     } catch (ClientException e) {
       Progress.printLine(id + ": miss: " + e.getMessage());
     }
     return new Freeze(stopwatch.getElapsedMs(), System.currentTimeMillis(), Optional.empty());
   }
 
-  private RunStatus waitForState(WaitCondition condition, RunState expectedState) {
+  private RunStatus waitForState(
+      WaitCondition condition, Predicate<RunState> isExpected, String description) {
     Instant deadline = Instant.now().plus(timeouts.phaseTimeout());
     while (true) {
       RunStatus status = client.waitForRun(id, condition, PROGRESS_INTERVAL);
-      if (status.state() == expectedState) {
+      if (isExpected.test(status.state())) {
         return status;
       }
-      reportProgress("the run is " + Json.formatEnum(expectedState), status, deadline);
+      reportProgress("the run is " + description, status, deadline);
     }
   }
 

@@ -26,10 +26,7 @@ public record DebugCycle(
     int supersededCount = run.restartTask(taskId).superseded().size();
     double restartMs = stopwatch.getElapsedMs();
     FreezeWindow window = run.holdAndResume(freeze);
-    run.waitForCondition(
-        taskId + " has started", () -> run.findLoggedTimeMs(taskId, "started").isPresent());
-    long startDelayMs =
-        run.findLoggedTimeMs(taskId, "started").orElseThrow() - window.resumeTimeMs();
+    long startDelayMs = run.waitForLoggedTimeMs(taskId, "started") - window.resumeTimeMs();
     return new DebugCycle(
         freeze,
         taskId,

@@ -1,25 +1,43 @@
 package dev.freezeframe.benchmarks.run;
 
 import dev.freezeframe.api.run.FreezeTimingInfo;
+import dev.freezeframe.api.run.RunState;
 import dev.freezeframe.api.run.RunStatus;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One attempt to freeze a run.
  *
  * @param latencyMs from the request until its reply
  * @param replyTimeMs the client's wall clock at the reply
- * @param frozenStatus empty for a miss: a pause that was partial, refused or timed out
+ * @param pausedStatus the full or partial report, or empty if the pause was refused or timed out
  */
-public record Freeze(double latencyMs, long replyTimeMs, Optional<RunStatus> frozenStatus) {
+public record Freeze(double latencyMs, long replyTimeMs, Optional<RunStatus> pausedStatus) {
+  /** Returns nothing for a miss: a pause that was partial, refused or timed out. */
+  public Optional<RunStatus> findFrozenStatus() {
+    return pausedStatus.filter(status -> status.state() == RunState.FROZEN);
+  }
+
+  public List<RunStatus.MissingTask> listMissingTasks() {
+    return pausedStatus.map(RunStatus::missingTasks).orElse(List.of());
+  }
+
+  /** Returns whether the freeze was partial, and every missing task was on {@code workers}. */
+  public boolean isMissingOnly(Set<String> workers) {
+    return !listMissingTasks().isEmpty()
+        && listMissingTasks().stream().allMatch(task -> workers.contains(task.worker()));
+  }
+
   /** Returns the latency, or infinity for a miss. */
   public double getSampleMs() {
     return isMiss() ? Double.POSITIVE_INFINITY : latencyMs;
   }
 
   public Optional<FreezeTimingInfo> findTiming() {
-    return frozenStatus.map(RunStatus::freezeTiming);
+    return findFrozenStatus().map(RunStatus::freezeTiming);
   }
 
   /** Returns one line with the latency and its parts in milliseconds, and the time of the reply. */
@@ -44,6 +62,6 @@ public record Freeze(double latencyMs, long replyTimeMs, Optional<RunStatus> fro
   }
 
   public boolean isMiss() {
-    return frozenStatus.isEmpty();
+    return findFrozenStatus().isEmpty();
   }
 }

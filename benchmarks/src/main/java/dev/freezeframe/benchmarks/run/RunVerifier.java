@@ -1,6 +1,7 @@
 package dev.freezeframe.benchmarks.run;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import dev.freezeframe.api.run.ArtifactInfo;
 import dev.freezeframe.api.run.RunState;
@@ -12,6 +13,7 @@ import dev.freezeframe.benchmarks.workload.GeneratedTask;
 import dev.freezeframe.benchmarks.workload.TaskOption;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,9 +31,12 @@ public final class RunVerifier {
   private static final int REPORTS_PER_DOWNLOAD = 250;
   private static final int MAX_SAMPLE_COUNT = 50;
   private static final long MAX_SAMPLE_BYTES = 512L << 20;
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration REPAIR_POLL_INTERVAL = Duration.ofSeconds(3);
 
   private final BenchmarkRun run;
   private final Map<String, ArtifactInfo> artifactByPath;
+  private final Set<String> lostMachines;
   private final HeartbeatCheck heartbeats;
   private final Map<GeneratedTask, TaskReport> reports = new HashMap<>();
   private final List<String> violations = Collections.synchronizedList(new ArrayList<>());
@@ -41,6 +46,7 @@ public final class RunVerifier {
     this.artifactByPath =
         run.listArtifacts().stream()
             .collect(Collectors.toMap(ArtifactInfo::path, artifact -> artifact));
+    this.lostMachines = run.listLostMachines();
     this.heartbeats = new HeartbeatCheck(run.getFreezeWindows(), clockTolerance);
   }
 
@@ -48,6 +54,27 @@ public final class RunVerifier {
   public static VerifiedRun verifyRun(BenchmarkRun run, Duration clockTolerance)
       throws IOException, InterruptedException {
     return new RunVerifier(run, clockTolerance).runChecks();
+  }
+
+  /** Waits until every artifact has two copies outside the lost machines, or for a timeout. */
+  public static void waitForRepair(BenchmarkRun run) throws InterruptedException {
+    Instant deadline = Instant.now().plus(REPAIR_TIMEOUT);
+    while (Instant.now().isBefore(deadline)) {
+      Set<String> lostMachines = run.listLostMachines();
+      long artifactCount =
+          run.listArtifacts().stream()
+              .filter(artifact -> lacksCopy(artifact, lostMachines))
+              .count();
+      if (artifactCount == 0) {
+        return;
+      }
+      Progress.printLine(run.getId() + ": " + artifactCount + " artifacts await their repair");
+      Thread.sleep(REPAIR_POLL_INTERVAL);
+    }
+  }
+
+  private static boolean lacksCopy(ArtifactInfo artifact, Set<String> lostMachines) {
+    return artifact.machines().stream().filter(not(lostMachines::contains)).distinct().count() < 2;
   }
 
   private VerifiedRun runChecks() throws IOException, InterruptedException {
@@ -90,10 +117,12 @@ public final class RunVerifier {
     if (expectedBytes > 0 && getArtifact(task.getDataPath()).size() != expectedBytes) {
       violations.add(task.getDataPath() + " does not have " + expectedBytes + " bytes");
     }
-    List<String> machines =
-        getArtifact(expectedBytes > 0 ? task.getDataPath() : task.getReportPath()).machines();
-    if (Set.copyOf(machines).size() < 2) {
-      violations.add("the output of " + task.getId() + " is only on the machines " + machines);
+    ArtifactInfo output =
+        getArtifact(expectedBytes > 0 ? task.getDataPath() : task.getReportPath());
+    if (lacksCopy(output, lostMachines)) {
+      violations.add(
+          "the output of %s lacks two available machines among %s"
+              .formatted(task.getId(), output.machines()));
     }
   }
 

@@ -1,7 +1,14 @@
 package dev.freezeframe.benchmarks.verification;
 
+import java.util.Set;
+
 /**
- * From the receipt of a {@code frozen} report until the resume was sent, on the client's wall
- * clock.
+ * From the receipt of a pause's report until the resume was sent, on the client's wall clock.
+ *
+ * @param missingTaskIds the tasks that the report named as missing, which may execute meanwhile
  */
-public record FreezeWindow(long frozenTimeMs, long resumeTimeMs) {}
+public record FreezeWindow(long frozenTimeMs, long resumeTimeMs, Set<String> missingTaskIds) {
+  public FreezeWindow(long frozenTimeMs, long resumeTimeMs) {
+    this(frozenTimeMs, resumeTimeMs, Set.of());
+  }
+}

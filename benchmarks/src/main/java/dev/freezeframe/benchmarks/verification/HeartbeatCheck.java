@@ -34,6 +34,9 @@ public final class HeartbeatCheck {
     int heartbeatIndex = 0;
     for (int windowIndex = 0; windowIndex < windows.size(); windowIndex++) {
       FreezeWindow window = windows.get(windowIndex);
+      if (window.missingTaskIds().contains(taskId)) {
+        continue;
+      }
       while (heartbeatTimesMs.get(heartbeatIndex) <= window.frozenTimeMs() + toleranceMs) {
         if (++heartbeatIndex == heartbeatTimesMs.size()) {
           return violations;

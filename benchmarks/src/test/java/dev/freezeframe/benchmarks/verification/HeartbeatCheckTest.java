@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,17 @@ class HeartbeatCheckTest {
         .singleElement()
         .asString()
         .contains("link/7", "100 ms after");
+  }
+
+  @Test
+  void partialFreezeExemptsOnlyItsMissingTasks() {
+    var partialCheck =
+        new HeartbeatCheck(
+            List.of(new FreezeWindow(1_000, 1_300, Set.of("missing")), SECOND), Duration.ZERO);
+
+    assertThat(partialCheck.findViolations("missing", List.of(1_100L))).isEmpty();
+    assertThat(partialCheck.findViolations("missing", List.of(1_100L, 2_100L))).hasSize(1);
+    assertThat(partialCheck.findViolations("acknowledged", List.of(1_100L))).hasSize(1);
   }
 
   @Test
