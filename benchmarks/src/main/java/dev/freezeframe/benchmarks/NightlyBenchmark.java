@@ -90,6 +90,8 @@ final class NightlyBenchmark extends Benchmark {
     manyRuns.start(context, options);
 
     BenchmarkRun run = context.submitWorkload(workload);
+    Progress.printLine(run.getId() + ": submitted");
+    figures.putText("submission", run.describeSubmission());
     if (debugsLink) {
       debugLink(run, figures.getSection("link"));
     }

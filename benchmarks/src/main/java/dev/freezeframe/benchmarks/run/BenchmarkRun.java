@@ -30,6 +30,7 @@ import dev.freezeframe.client.InspectionClient;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.client.storage.LogClient;
 import dev.freezeframe.client.submission.WorkflowSubmitter;
+import dev.freezeframe.workflow.Workflow;
 import dev.freezeframe.workflow.WorkflowReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,6 +65,7 @@ public final class BenchmarkRun {
   private final RunTimeouts timeouts;
   private final long submitTimeMs;
   private final String id;
+  private final String submissionTiming;
   private final List<FreezeWindow> freezeWindows = new ArrayList<>();
 
   /** Submits {@code workflowFile}, which {@code workload} has written. */
@@ -75,10 +77,16 @@ public final class BenchmarkRun {
     this.workload = workload;
     this.timeouts = timeouts;
     this.submitTimeMs = System.currentTimeMillis();
-    this.id =
-        WorkflowSubmitter.submitWorkflow(
-                client, WorkflowReader.read(workflowFile), SubmitOptions.DEFAULT)
-            .run();
+    Workflow workflow = WorkflowReader.read(workflowFile);
+    long readMs = System.currentTimeMillis() - submitTimeMs;
+    this.id = WorkflowSubmitter.submitWorkflow(client, workflow, SubmitOptions.DEFAULT).run();
+    this.submissionTiming =
+        "read until %d ms, accepted at %d ms"
+            .formatted(readMs, System.currentTimeMillis() - submitTimeMs);
+  }
+
+  public String describeSubmission() {
+    return submissionTiming;
   }
 
   public String getId() {
