@@ -13,6 +13,7 @@ import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,7 @@ final class CommandExecution {
   private final EpochCommand command;
   private final Duration timeout;
 
-  /** The tasks that were missing before a restart or step, which does not wait for them again. */
+  /** The tasks that were unresponsive before a restart or step, which does not wait for them. */
   private Set<Integer> missingTasks = Set.of();
 
   CommandExecution(Leader leader, Run run, EpochCommand command, Duration timeout) {
@@ -48,14 +49,26 @@ final class CommandExecution {
     if (command.hasStep() && run.getGraph().hasTask(command.getStep().getTask())) {
       completeStep(proposed.getStepBuilder());
     }
-    if (isFreezing() && (command.hasRestart() || command.hasStep())) {
-      missingTasks = leader.freezes.findMissingTasks(run);
+    if (run.getHeader().hasPause() && (command.hasRestart() || command.hasStep())) {
+      missingTasks = findUnresponsiveTasks();
     }
     return leader
         .proposals
         .commitRecord(LogRecord.newBuilder().setRun(run.getId()).setEpochCommand(proposed).build())
         .thenApply(Epoch::new)
         .thenCompose(epoch -> waitForEffect(epoch).thenApply(_ -> createResult(epoch)));
+  }
+
+  /** A worker that has stopped answering since its acknowledgement will miss the next epoch. */
+  private Set<Integer> findUnresponsiveTasks() {
+    Set<Integer> tasks =
+        new HashSet<>(isFreezing() ? leader.freezes.findMissingTasks(run) : Set.of());
+    for (WorkerId worker : run.getWorkers()) {
+      if (leader.leases.hasStoppedAnswering(worker)) {
+        tasks.addAll(run.getPlacements(worker).keySet());
+      }
+    }
+    return tasks;
   }
 
   /**

@@ -196,6 +196,22 @@ final class FreezeRaceTest {
   }
 
   @Test
+  void restartDoesNotWaitForAWorkerThatWasLostDuringTheFreeze() {
+    scenario.addTask(computeFor(60));
+    scenario.addTask(computeFor(60));
+    scenario.startRun();
+    scenario.freezeRun();
+    scenario.isolateWorker(scenario.getWorkerOf(1));
+    simulation.runFor(BEYOND_FENCE_TIMEOUT);
+
+    PendingReply<CommandResult> reply = scenario.sendCommand(Commands.createRestart(0));
+    simulation.runFor(SimulatedClient.COMMAND_TIMEOUT.dividedBy(2));
+
+    assertThat(reply.isDone()).isTrue();
+    assertThat(scenario.getMissingTasks()).containsOnlyKeys(1);
+  }
+
+  @Test
   void restartInAPartialFreezeSparesOnlyTheReceiversThatHaveAcknowledged() {
     scenario.addTask(computeFor(60)).addReceivers(1).addReceivers(2);
     scenario.addTask(Scenario.CONNECT, Scenario.DRAIN);
