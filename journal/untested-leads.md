@@ -14,8 +14,6 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 - A `receive` may time out behind a cache lookup on a silent holder, a peer's stalled disk, or another user's paused run, or with a timeout of 0 under `step`.
 - A sender that a pause reruns probably loses to a watchdog task that has kept its progress.
 - A [signal breakpoint](signal-breakpoint.md) that is set on a running task that has never been paused can refuse that task's own tracer, and a resulting success still counts. That is from reading.
-- At a load of 280, one run of `RandomCgroupFaultsIT` had four superseded attempts each write one heartbeat after their replacements had started. The [likely cause](virtual-time.md#false-reruns-in-the-fault-tests) is fixed:
-  since 2d91ec4f, `watchdog.sh` reads `status` instead of `stat`. The failure was not reproduced, and why the worker's own kill had no effect for 5 s is unexplained.
 - A failure that the coordinator makes final hits no failure breakpoint.
 
 ## Could hang or refuse

@@ -38,14 +38,16 @@ final class NamespaceScope implements ProcessScope {
     return orphanTag != tag && supervisor.getTags().isWorkerTag(orphanTag);
   }
 
-  /** The exit of the init process kills the whole namespace atomically. */
+  /** The exit of the init process kills whatever the walk of the trees has missed. */
   @Override
   public void killProcesses(ChildProcess main, boolean stopped) {
+    tryKillTrees(List.of(main.getPid()), /* childrenFirst= */ stopped, supervisor.getBuffer());
     init.kill();
   }
 
   @Override
   public void killRemainingProcesses(EventLoop.Action listener) throws IOException {
+    tryKillTrees(List.of(), /* childrenFirst= */ true, supervisor.getBuffer());
     init.kill();
     supervisor
         .getLoop()

@@ -5,7 +5,6 @@ import dev.freezeframe.worker.linux.EventLoop;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ProcessTags;
 import dev.freezeframe.worker.linux.ReadBuffer;
-import dev.freezeframe.worker.linux.Signal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -38,14 +37,8 @@ final class SubreaperScope implements ProcessScope {
 
   @Override
   public void killProcesses(ChildProcess main, boolean stopped) {
-    try {
-      // A running main process would see its children die.
-      if (stopped) {
-        killTrees(List.of(main.getPid()));
-      }
-    } finally {
-      main.kill();
-    }
+    tryKillTrees(List.of(main.getPid()), /* childrenFirst= */ stopped, supervisor.getBuffer());
+    main.kill();
   }
 
   @Override
@@ -55,20 +48,10 @@ final class SubreaperScope implements ProcessScope {
       listener.run();
       return;
     }
-    killTrees(orphans);
+    ProcessScope.killGroups(orphans, /* childrenFirst= */ true);
     supervisor
         .getLoop()
         .scheduleAction(KILL_POLL_INTERVAL.toNanos(), () -> killRemainingProcesses(listener));
-  }
-
-  /**
-   * Kills whole groups, which is atomic with respect to fork. Children come first, because the exit
-   * of a parent can orphan their group.
-   */
-  private static void killTrees(List<Integer> rootPids) {
-    List<Integer> pids = new ProcessTable().listTrees(rootPids);
-    List<Integer> groupIds = pids.stream().map(ProcessTable::readGroupId).distinct().toList();
-    groupIds.reversed().forEach(Signal.KILL::sendToGroup);
   }
 
   @Override

@@ -57,6 +57,7 @@ public final class Watchdog implements AutoCloseable {
   private final Descriptor armedTable = Descriptor.createMemoryFile("watchdog-armed", "");
   private final Descriptor killLog = Descriptor.createMemoryFile("watchdog-killed", "");
   private final Descriptor.Pipe livenessPipe = Descriptor.createPipe();
+  private final Descriptor.Pipe expiryPipe = Descriptor.createPipe();
   private final DescriptorKeeper keeper = new DescriptorKeeper();
   private final ReadBuffer buffer = new ReadBuffer();
   private final Map<Long, Integer> rowByTag = new HashMap<>();
@@ -81,7 +82,9 @@ public final class Watchdog implements AutoCloseable {
                   timer.getDescriptor(),
                   armedTable,
                   killLog,
-                  keeper.getSocket()));
+                  keeper.getSocket(),
+                  expiryPipe.readEnd(),
+                  expiryPipe.writeEnd()));
     }
     startScript();
   }
@@ -203,6 +206,7 @@ public final class Watchdog implements AutoCloseable {
     timer.close();
     armedTable.close();
     killLog.close();
+    expiryPipe.close();
     keeper.close();
   }
 }
