@@ -6,6 +6,7 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.AttemptId;
 import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,11 +21,16 @@ import java.util.function.Consumer;
 /**
  * Postpones the verdicts of tasks while another run executes an identical task. A task waits at
  * most once, so tasks whose results cannot be reused do not execute in series. Debugging either run
- * ends the wait.
+ * ends the wait, and so does a timeout.
  */
 final class ResultWaits {
   /** The other task may be far back in the queue of its run, or beyond its user's quota. */
   private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The other execution may hang. A wait may last this long, or a multiple of a known duration. */
+  private static final Duration MIN_RESULT_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final int RESULT_TIMEOUT_FACTOR = 3;
 
   private record RunTask(Run run, int task) {
     TaskState.Phase getPhase() {
@@ -82,7 +88,15 @@ final class ResultWaits {
     if (awaited.getPhase() == TaskState.Phase.PENDING) {
       thread.schedule(ASSIGNMENT_TIMEOUT, () -> endWaitsUnlessAssigned(awaited));
     }
+    thread.schedule(
+        getResultTimeout(run.getGraph().getTask(task)), () -> endWaits(List.of(waiter)));
     return true;
+  }
+
+  private static Duration getResultTimeout(TaskPlan task) {
+    long estimateMs = task.getIsDurationGuessed() ? 0 : task.getEstimatedDurationMs();
+    return Duration.ofMillis(
+        Math.max(MIN_RESULT_TIMEOUT.toMillis(), RESULT_TIMEOUT_FACTOR * estimateMs));
   }
 
   void onTaskChanged(Run run, int task, TaskState previous) {
@@ -131,7 +145,7 @@ final class ResultWaits {
   private void endWaits(List<RunTask> waiters) {
     for (RunTask waiter : waiters) {
       RunWaits waits = waitsByRun.get(waiter.run());
-      if (waits != null) {
+      if (waits != null && waits.waitingTasks.get(waiter.task())) {
         waits.waitingTasks.clear(waiter.task());
         endListener.accept(waiter.run());
       }

@@ -29,12 +29,34 @@ class ResultWaitsTest {
   void waitLastsUntilAnAssignedTaskEnds() {
     assertThat(tryBeginWait()).isTrue();
     setOwnerPhase(TaskState.Phase.ASSIGNED);
-    thread.advanceTime(Duration.ofHours(1));
+    thread.advanceTime(Duration.ofSeconds(119));
     assertThat(waits.isWaiting(waiter, 0)).isTrue();
 
     setOwnerPhase(TaskState.Phase.FAILED);
 
     expectEndedWait();
+  }
+
+  @Test
+  void waitEndsIfTheTaskHangs() {
+    setOwnerPhase(TaskState.Phase.ASSIGNED);
+    assertThat(tryBeginWait()).isTrue();
+
+    thread.advanceTime(Duration.ofSeconds(121));
+
+    expectEndedWait();
+  }
+
+  @Test
+  void waitForALongTaskLastsThreeTimesItsEstimate() {
+    Run link = addRun("link", TaskPlan.newBuilder().setEstimatedDurationMs(600_000));
+    setOwnerPhase(TaskState.Phase.ASSIGNED);
+    assertThat(waits.tryBeginWait(link, 0, owner.getCurrentAttempt(0))).isTrue();
+
+    thread.advanceTime(Duration.ofMinutes(29));
+    assertThat(waits.isWaiting(link, 0)).isTrue();
+    thread.advanceTime(Duration.ofMinutes(2));
+    assertThat(waits.isWaiting(link, 0)).isFalse();
   }
 
   @Test
@@ -102,8 +124,11 @@ class ResultWaitsTest {
   }
 
   private Run addRun(String id) {
-    WorkflowPlan plan =
-        WorkflowPlan.newBuilder().addTasks(TaskPlan.newBuilder().setName("task")).build();
+    return addRun(id, TaskPlan.newBuilder());
+  }
+
+  private Run addRun(String id, TaskPlan.Builder task) {
+    WorkflowPlan plan = WorkflowPlan.newBuilder().addTasks(task.setName("task")).build();
     return cluster.addRun(
         RunSnapshot.newBuilder()
             .setHeader(RunHeader.newBuilder().setId(id).setNumber(cluster.allocateRunNumber()))
