@@ -17,7 +17,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Two runs have the same cacheable task, which ends when the test kills its {@code sleep}. A gate
- * file would be an input that changes.
+ * file would be an input that changes. The task gets no duplicate, since two machines are too few
+ * to judge one as slow.
  */
 class IdenticalActionsIT {
   @RegisterExtension

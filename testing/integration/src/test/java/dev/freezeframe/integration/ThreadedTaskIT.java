@@ -36,13 +36,16 @@ class ThreadedTaskIT {
         """);
   }
 
-  /** The kernel queues an ignored signal for a traced thread, and wakes another one for it. */
+  /**
+   * The kernel queues an ignored signal for a traced thread, and wakes another one for it. The
+   * signals are sent without a break, so that one of the trapped calls meets one.
+   */
   @Test
   @KnownIssue("running-thread-notices-traced-thread")
   void ignoredSigchldFailsNoWaitAfterAResume() throws InterruptedException {
     assertSuccessAfterPause(
         """
-        import ctypes, os, select, threading
+        import ctypes, os, select, subprocess, threading
         failures, epoll = [], select.epoll()
         def wait_for_events():
             events = ctypes.create_string_buffer(16)
@@ -50,9 +53,12 @@ class ThreadedTaskIT {
         threading.Thread(target=wait_for_events, daemon=True).start()
         append_line("ready", "")
         wait_for_gate("end")
-        for _ in range(500):
-            pid = os.posix_spawn("/bin/true", ["true"], {})
-            while os.waitpid(pid, os.WNOHANG)[0] == 0: os.stat(".")
+        sender = subprocess.Popen(["sh", "-c", "while kill -CHLD $PPID; do echo >sent; done"])
+        while not os.path.exists("sent"): pass
+        for _ in range(100000):
+            if failures: break
+            os.stat(".")
+        sender.kill()
         open("result", "w").write(str(len(failures)))
         """);
   }
