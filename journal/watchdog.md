@@ -146,3 +146,30 @@ block, so D prevents the exemption only where a remote file system is mounted.
 
 **Starvation is not confined to its cores.** Starved `SCHED_IDLE` tasks hold machine-wide kernel locks. These runs stalled sandboxes on
 other cores for up to 36 s.
+
+## No fork, exec or exit before a kill
+
+At a load of 280, four superseded attempts each wrote one heartbeat after their replacements had started, 9 s after the watchdog's deadline and 5 s after the worker's own kill. All four were starved at their start.
+The run's logs are gone, so its cause is inferred. Both kills depended on steps that need the locks of mapped files such as `libc.so`, and the section above measured waits of many seconds for those.
+
+- The script learned of the deadline from the **exit** of `dd`, and then **forked and executed** `grep` and `xargs`. Reading `status` instead of `stat` had removed only one of its waits.
+- The worker signalled only PID 1, whose **exit** kills the namespace after it has unmapped its files. Without namespaces it signalled only the shell, and the rest after that had been reaped.
+
+Holding such a lock on purpose would stall the whole machine, so `WatchdogTest` blocks the steps instead. With PID 1 or the shell held at the start of its exit by `PTRACE_O_TRACEEXIT`, a heartbeat loop survived the worker's kill for the
+test's whole 60 s, in both modes. With a stack limit that fails every exec, the script killed nothing and exited, and only a restart by a live worker saved the deadline.
+
+The worker now signals every process group itself. In the script, one long-lived `dd` turns expiries into lines on a pipe, and builtins walk the trees below the worker's children. `dash` reads one byte per system call, which would take about a second
+for the limits of every process of a machine. It does that only if the worker is dead and the usual scan has not ended the script.
+
+Milliseconds until all sandboxes of two processes had exited, with namespaces, 2,400 processes on the machine and a load of 135, five trials each:
+
+| Sandboxes | Deadline, before | After | Worker's kill, before | After |
+| --- | --- | --- | --- | --- |
+| 1 | 19 to 26 | 2 to 7 | 0 to 1 | 1 to 5 |
+| 16 | 27 to 36 | 19 to 20 | 3 to 6 | 6 to 12 |
+| 200 | 64 to 87 | 132 to 165 | 23 to 31 | 36 to 48 |
+
+**A bug that only this measurement showed:** the first trial with 16 and 200 sandboxes took 1 s longer, and is left out above. GNU `dd` ends a record of `conv=unblock` when it reads the next byte, so with `cbs=8` the line of the first expiry came with the second.
+All tests had passed, because the timer repeats. Records now have 7 bytes, and a test checks the first expiry.
+
+Rejected: a list of process groups in the table, which would miss the groups that a task creates and could name a reused PID.
