@@ -6,8 +6,11 @@ import static dev.freezeframe.simulator.Scenario.computeFor;
 import static dev.freezeframe.simulator.Scenario.sendTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
+import dev.freezeframe.protocol.FailurePolicy;
 import dev.freezeframe.protocol.MachineId;
 import dev.freezeframe.protocol.Requirements;
+import dev.freezeframe.protocol.RunCreated;
 import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskState;
 import java.time.Duration;
@@ -142,6 +145,19 @@ final class BrokenWorkerTest {
 
     scenario.awaitState(RunHeader.State.FAILED);
     assertThat(scenario.getTask(0).getPhase()).isEqualTo(TaskState.Phase.FAILED);
+  }
+
+  @Test
+  @KnownIssue("lost-task-skips-failure-breakpoint")
+  void abandonedTaskHitsAFailureBreakpoint() {
+    scenario.addTask(computeFor(100));
+    scenario.startRun(
+        RunCreated.newBuilder().setFailurePolicy(FailurePolicy.FAILURE_POLICY_FREEZE));
+
+    crashWorkersOf(0, 10);
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.getHeader().getState()).isEqualTo(RunHeader.State.FROZEN);
   }
 
   private void addTasksThatFailOnTheBrokenWorker(int taskCount, int durationSeconds) {
