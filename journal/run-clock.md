@@ -88,3 +88,12 @@ A ring of nine Python tasks that send every 0.2 s and give up after 5 s, by one 
 - In a run on 2,000 workers a timeout is up to 1 s late. It was one round trip.
 - A task's own deadlines see up to 4 s of a fault before its `receive` is held.
 - A rerun upstream delays the first timeout of each later receiver of the run whose ancestors take longer, by at most the repeated work, even if it does not wait for that rerun.
+
+## Leads from before the clock
+
+| A `receive` may time out behind | Verdict |
+| --- | --- |
+| A cache lookup on a silent holder | True if the holder executes nothing of the run. A due verdict upstream of a receiver now counts as a transfer, so the round needs a renewal from every worker. |
+| A peer's stalled disk | True by reading, for the 15 s until the save changes its peer. The peer renews its lease, and nothing tells a stalled disk from a slow one. It is now a documented limit. |
+| Another user's paused run | As designed. A first attempt's wait for slots or memory counts whoever holds them, or a busy cluster would have no timeouts. |
+| A timeout of 0 under `step` | As designed. The user has chosen to run the receiver without its sender. |

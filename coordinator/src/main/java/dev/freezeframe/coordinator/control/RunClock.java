@@ -245,6 +245,8 @@ final class RunClock {
     if (ports.hasDelayedTask(run, upstreamTasks)) {
       next.impairment = Optional.of("a sender or its ancestor waits for a worker or for its rerun");
     }
+    // A verdict reads blobs, or waits for another run's identical task.
+    next.hasTransfer = run.listTasksWithDueVerdict().anyMatch(upstreamTasks::get);
     next.requesters.addAll(nextRequesters);
     nextRequesters.clear();
     run.getWorkers().stream().filter(ports::isLive).forEach(next.unansweredWorkers::add);

@@ -29,9 +29,14 @@ public final class ActionCache {
   private final InFlightActions inFlight;
 
   public ActionCache(CachePorts ports) {
+    this(ports, new InFlightActions());
+  }
+
+  /** {@code inFlight} may have served an earlier cache. */
+  public ActionCache(CachePorts ports, InFlightActions inFlight) {
     this.ports = ports;
     this.indexer = new CacheIndexer(ports, index);
-    this.inFlight = new InFlightActions(ports, indexer);
+    this.inFlight = inFlight;
   }
 
   /**
@@ -51,7 +56,8 @@ public final class ActionCache {
     if (!open.isEmpty()) {
       indexer.updateIndex(run.header());
     }
-    Map<Integer, InFlightActions.Action> actionsByTask = inFlight.prepareLookups(run, open);
+    Map<Integer, InFlightActions.Action> actionsByTask =
+        inFlight.prepareLookups(run, open, ports, indexer);
     Map<String, Optional<RunView>> sourceRuns = new HashMap<>();
     for (CacheLookup lookup : open) {
       addCandidates(run, lookup, sourceRuns);

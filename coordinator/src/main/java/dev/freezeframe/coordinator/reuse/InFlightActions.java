@@ -20,7 +20,7 @@ import java.util.SequencedMap;
  * run can wait for its result. It is only a hint: that result is tested like any other.
  * Thread-safe.
  */
-final class InFlightActions {
+public final class InFlightActions {
   /** Exceeds the slots of a farm. The oldest entries are evicted. */
   private static final int MAX_ACTION_COUNT = 100_000;
 
@@ -37,20 +37,14 @@ final class InFlightActions {
     }
   }
 
-  private final CachePorts ports;
-  private final CacheIndexer indexer;
   private final SequencedMap<Action, AttemptId> executionsByAction = new LinkedHashMap<>();
-
-  InFlightActions(CachePorts ports, CacheIndexer indexer) {
-    this.ports = ports;
-    this.indexer = indexer;
-  }
 
   /**
    * Returns the actions of {@code lookups}, by task. Their executions that have ended are removed,
    * and indexed without waiting for the next scan.
    */
-  Map<Integer, Action> prepareLookups(RunView run, List<CacheLookup> lookups)
+  Map<Integer, Action> prepareLookups(
+      RunView run, List<CacheLookup> lookups, CachePorts ports, CacheIndexer indexer)
       throws InterruptedException {
     Map<Integer, Action> actionsByTask = new HashMap<>();
     Map<String, Optional<RunView>> viewsByRun = new HashMap<>();

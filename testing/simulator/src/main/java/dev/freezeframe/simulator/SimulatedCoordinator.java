@@ -3,6 +3,7 @@ package dev.freezeframe.simulator;
 import dev.freezeframe.coordinator.control.Coordinator;
 import dev.freezeframe.coordinator.control.CoordinatorPorts;
 import dev.freezeframe.coordinator.control.Revalidator;
+import dev.freezeframe.coordinator.reuse.InFlightActions;
 import dev.freezeframe.coordinator.storage.maintenance.StorageMaintenance;
 import dev.freezeframe.protocol.CoordinatorFrame;
 import dev.freezeframe.protocol.LogRecord;
@@ -24,6 +25,7 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   private final Coordinator coordinator;
   private final StorageMaintenance maintenance;
   private final Map<WorkerId, Consumer<CoordinatorFrame>> workerConnections = new HashMap<>();
+  private final InFlightActions inFlightActions = new InFlightActions();
   private int appliedCount;
   private boolean leading;
   private long term;
@@ -128,11 +130,16 @@ final class SimulatedCoordinator implements SimulatedNode, CoordinatorPorts {
   @Override
   public void reachVerdicts(Revalidator.Request request, Consumer<List<Verdict>> onReached) {
     process.schedule(
-        simulation.drawIoDelay(),
-        () ->
-            onReached.accept(
-                simulation.observations.reachVerdicts(
-                    request, new SimulatedCachePorts(simulation, process))));
+        simulation.drawIoDelay().plus(simulation.verdictDelay),
+        () -> {
+          List<Verdict> verdicts =
+              simulation.observations.reachVerdicts(
+                  request, new SimulatedCachePorts(simulation, process), inFlightActions);
+          verdicts.stream()
+              .filter(Verdict::hasIdenticalAttempt)
+              .forEach(_ -> simulation.countEvent("misses with an identical action in flight"));
+          onReached.accept(verdicts);
+        });
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.freezeframe.coordinator.control.Revalidator;
 import dev.freezeframe.coordinator.reuse.ActionCache;
 import dev.freezeframe.coordinator.reuse.BundleReader;
 import dev.freezeframe.coordinator.reuse.CachePorts;
+import dev.freezeframe.coordinator.reuse.InFlightActions;
 import dev.freezeframe.coordinator.reuse.RunFiles;
 import dev.freezeframe.coordinator.reuse.VerdictFinder;
 import dev.freezeframe.files.BlobSink;
@@ -26,7 +27,8 @@ import java.util.Map;
 final class SimulatedObservations implements BlobSink, BundleReader {
   private final Map<Digest, ByteString> tables = new HashMap<>();
 
-  List<Verdict> reachVerdicts(Revalidator.Request request, CachePorts cachePorts) {
+  List<Verdict> reachVerdicts(
+      Revalidator.Request request, CachePorts cachePorts, InFlightActions inFlight) {
     RunFiles files = new RunFiles(request.run(), this);
     VerdictFinder finder = new VerdictFinder(files);
     List<Verdict> verdicts = new ArrayList<>();
@@ -36,7 +38,8 @@ final class SimulatedObservations implements BlobSink, BundleReader {
       }
       // A new cache indexes the runs before it answers, whereas an old one does so by the wall
       // clock.
-      return new ActionCache(cachePorts).reviseVerdicts(files, request.workers(), verdicts);
+      return new ActionCache(cachePorts, inFlight)
+          .reviseVerdicts(files, request.workers(), verdicts);
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);
     }

@@ -22,6 +22,9 @@ final class Simulation {
   /** Longer than the fence timeout, so a fault ends on either side of every protocol timeout. */
   static final int MAX_FAULT_MS = 6000;
 
+  /** How much longer each request for verdicts takes, as if it waited for a silent holder. */
+  Duration verdictDelay = Duration.ZERO;
+
   /** The indexes of the tasks that cannot fetch their inputs. */
   final Set<Integer> fetchBlockedTasks = new HashSet<>();
 

@@ -186,6 +186,22 @@ final class RunClockTest {
   }
 
   @Test
+  void clockStandsStillWhileAVerdictUpstreamMayWaitForASilentHolder() {
+    SimulatedWorker holder = List.copyOf(simulation.getWorkers()).getLast();
+    simulation.verdictDelay = Duration.ofSeconds(100);
+    scenario.addTask(CONNECT, computeFor(1000)).addReceivers(1).addDependencies(2);
+    scenario.addTask(CONNECT, receiveWithin(Duration.ofSeconds(2)), computeFor(1000));
+    scenario.addTask(computeFor(1)).setCacheable(true);
+    scenario.startRun();
+    assertThat(scenario.getWorkerOf(1)).isNotSameAs(holder);
+
+    holder.getProcess().stall(Duration.ofSeconds(2));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertTimeoutExpiresAfter(Duration.ofMillis(500));
+  }
+
+  @Test
   void timeoutExpiresAfterAFailover() {
     startIdleChannel(Duration.ofSeconds(2), /* repeatCount= */ 1);
 
