@@ -311,10 +311,14 @@ final class TransitionChecker {
       AttemptId duplicate = record.getAttemptFinished().getAttempt();
       affected.set(duplicate.getTask(), simulation.checker.getHistory(duplicate).succeeded);
     } else if (record.hasPlanRevised()) {
+      // A failure has observations if it was kept although its repetition passed.
       IntStream.range(0, before.getTasksCount())
           .filter(
               task ->
-                  !TaskStates.getLatestAttempt(before.getTasks(task)).getResult().hasObservations()
+                  before.getTasks(task).getPhase() == TaskState.Phase.FAILED
+                      || !TaskStates.getLatestAttempt(before.getTasks(task))
+                          .getResult()
+                          .hasObservations()
                       || !PlanRevision.isSameAction(
                           before.getPlan().getTasks(task), after.getPlan().getTasks(task)))
           .forEach(affected::set);
