@@ -94,6 +94,23 @@ final class BrokenWorkerTest {
     assertThat(scenario.finishRun()).startsWith(12);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 6})
+  void bystandersOnTheCycleOfATaskThatCrashesItsWorkersAreNotBlamed(int memberCount) {
+    for (int task = 0; task < memberCount; task++) {
+      int receiver = (task + 1) % memberCount;
+      scenario.addTask(CONNECT, sendTo(receiver), DRAIN).addReceivers(receiver);
+    }
+    scenario.startRun();
+    int culprit = memberCount - 1;
+
+    crashWorkersOf(culprit, 10);
+    scenario.awaitState(RunHeader.State.FAILED);
+
+    assertThat(IntStream.range(0, memberCount).filter(task -> scenario.getTask(task).getPhase() == TaskState.Phase.FAILED))
+        .containsExactly(culprit);
+  }
+
   @Test
   void retryJoinsAnotherCrashedTaskIfOnlyASuspectMachineIsLeft() {
     var small = new Scenario(new ClusterShape(2, 2, 2, false), Interceptor.NONE);
