@@ -107,7 +107,9 @@ final class BrokenWorkerTest {
     crashWorkersOf(culprit, 10);
     scenario.awaitState(RunHeader.State.FAILED);
 
-    assertThat(IntStream.range(0, memberCount).filter(task -> scenario.getTask(task).getPhase() == TaskState.Phase.FAILED))
+    assertThat(
+            IntStream.range(0, memberCount)
+                .filter(task -> scenario.getTask(task).getPhase() == TaskState.Phase.FAILED))
         .containsExactly(culprit);
   }
 

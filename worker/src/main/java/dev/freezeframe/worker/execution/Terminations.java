@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import dev.freezeframe.files.InvalidTreeException;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.worker.disturbance.Disturbance;
+import dev.freezeframe.worker.linux.ParentThread;
 import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.SpawnActions;
 import dev.freezeframe.worker.observation.AccessRecorder;
@@ -66,6 +67,9 @@ final class Terminations {
                   || mentionsAny(
                       message,
                       "Too many open files",
+                      "Cannot allocate memory",
+                      "Resource temporarily unavailable",
+                      ParentThread.THREAD_FAILURE_MESSAGE,
                       "Input/output error",
                       SandboxExit.SetupFailed.TIMEOUT_MESSAGE,
                       SpawnActions.HOST_ENTRY_ACTION)

@@ -24,6 +24,8 @@ import java.util.concurrent.CompletionException;
  * thread or call a listener.
  */
 public final class ParentThread implements AutoCloseable {
+  public static final String THREAD_FAILURE_MESSAGE = "cannot create a thread: ";
+
   private static final int FIRST_NONSTANDARD_DESCRIPTOR = 3;
   private static final int CLOSE_RANGE_UNSHARE = 2;
   private static final int AF_UNIX = 1;
@@ -67,7 +69,7 @@ public final class ParentThread implements AutoCloseable {
           .start(() -> parent.runPrograms(operation, setup, programs));
     } catch (OutOfMemoryError e) {
       // The JVM reports a limit on processes in this way.
-      throw new IOException("cannot create a thread: " + e.getMessage(), e);
+      throw new IOException(THREAD_FAILURE_MESSAGE + e.getMessage(), e);
     }
     parent.waitForStart();
     return parent;
