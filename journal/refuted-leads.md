@@ -13,3 +13,12 @@ Each was tried on the real system, unless it names the simulator.
   No result is wrong, and an `r` that had succeeded kept its output.
 - **A `receive` that is held for a disturbed attempt may hang on a cycle of channels.** The simulator was changed so that every hold of over 0.4 s disturbs its attempt. Seeds 1 to 1,500, with and without
   contention, all finished, with 2,247 such attempts on cycles. No hold depends on the held receiver: a relayed notice is withdrawn with its cause, and the leader ignores its own holds.
+- **A bystander on the channel cycle of a task that kills its workers can reach ten crashes too.** In the simulator, on three machines of two slots, only the culprit failed in cycles of 2, 3, 4 and 6 tasks (`BrokenWorkerTest`).
+- **A sender that a pause reruns loses to a watchdog task that has kept its progress.** By reading it does, if the watchdog sleeps instead of waiting in `receive`. So does a sender whose worker dies. Only channel timeouts
+  run on the run's clock, and the manual now says so.
+- **`ResultWaits` ignores `onManyTasksChanged`.** By reading, that event replaces `onTaskChanged` only for tasks without a worker, and the wait for such a task ends after 1 s anyway.
+- **A duplicate could fail `IdenticalActionsIT`.** By reading, none is possible: a slow machine takes three to compare, a late estimate takes 20 successes, and the test has two machines and two tasks.
+- **A further copy could fail `RepeatedOutputsIT`.** By reading, that takes a ping without an answer for 5 s or an upload that stalls for 15 s. Its uploads are too small to be abandoned for their rate. The test is unchanged, since any tolerance would hide a real extra copy.
+
+These were removed without a test, because the code that they suspected is gone: late thaws that waited for an inspection of the task's programs, a sleep that was not extended, and reruns and held calls of the fault tests at a load of 200
+before virtual time and the run's clock.

@@ -19,3 +19,29 @@ are caught by 9% to 100% of seeds.
 behind `MaintenancePorts`. The blob store stays a model, because its faults are those of the kernel; `BlobStoreDiskFaultIT` injects them on a loop device.
 The first 500 seeds with disk faults and deletions found two bugs, three seeds each: the leader halted when a run was deleted during a relayed broadcast,
 and the removal of a holder left one holder for an upload that a run referred to twice.
+
+## Injected defects
+
+Tests such as `InjectedDefectTest` corrupt a port, a frame or a record.
+
+| Property | Injected defect |
+| --- | --- |
+| P1 | A stop is confirmed before it happens. |
+| P2 | Results omit their receive counters; messages lose their epoch. |
+| P3 | The expected epoch is dropped. |
+| P4 | Records are duplicated; a difference is hidden; a history is reordered. |
+| P5 | Workers claim different machines. |
+| P6 | Reaping is reported early; a consumer is reported as unaffected; `--rerun-consumers` is ignored. |
+| No false timeout | Time is confirmed without a round (`RunClockTest`). |
+| Duplicates (P1, P6) | A duplicate's stop or reaping is reported early; every task allows duplicates. |
+| No unrelated rerun | A success is reported as lost; an identical result is discarded. |
+| Storage (P5) | A failed pin gives a receipt; an inventory hides damage; an unpin removes every pin, or none. |
+| Reused results are valid | A changed result is restored; a restart omits the readers; a dependency or conflict is ignored. |
+| Appends take effect once | The idle timeout closes the run. |
+| Progress | A thaw is ignored. |
+
+## The unexplained rerun after a revision
+
+With a temporary change that let tasks wait for identical actions, one seed reported that a revision of the plan had superseded "a succeeded task that had observations". That change is now permanent: the table of actions in flight outlives each request's cache.
+Seeds 3,893 and 4,047 of 4,000 with `--reuse --speculation` then reported the same. The task had not succeeded. It had failed, passed when it was repeated after the other writers of its files, and so kept its failure together with the repetition's observations.
+A revision rightly reruns a failed task. The checker had recognized failures by their lack of observations, and now reads the phase. Neither the waits nor the duplicates were involved.
