@@ -17,7 +17,8 @@ final class CTestDiscovery {
 
   private CTestDiscovery() {}
 
-  static void addTasks(TestPlan plan, CTestCommand command) {
+  /** {@code command} lists the tests, and {@code testCommand} runs them. */
+  static void addTasks(TestPlan plan, CTestCommand command, CTestCommand testCommand) {
     String listCommand =
         "%1$s >%2$s/listing && LC_ALL=C awk -v directory=%2$s -f %3$s %2$s/listing && rm %2$s/listing"
             .formatted(command.formatListing(), LIST_DIRECTORY, SCRIPT_FILE);
@@ -34,7 +35,7 @@ final class CTestDiscovery {
         .getEdgeBuilder()
         .getExpansionBuilder()
         .setListFile(TASKS_FILE)
-        .setTemplate(plan.createSequentialTask("", formatCommand(command)))
+        .setTemplate(plan.createSequentialTask("", formatCommand(testCommand)))
         .setVariable(SUFFIX_VARIABLE);
     plan.addTask(expansion.addDependencies(listTask));
   }

@@ -35,10 +35,13 @@ public final class CTestSuite implements TestSuite {
       String suffix = listing.mayChange() ? " group/all" : "/" + listing.tests().getFirst().name();
       plan.addTask(
           plan.createTask(suffix, command.formatRun()).addDependencies(plan.getTargetsTask()));
-    } else if (listing.mayChange()) {
-      CTestDiscovery.addTasks(plan, command);
+      return plan.getPlan();
+    }
+    CTestCommand testCommand = CTestSettings.addSearch(plan, command, graph.getBuildDirectory());
+    if (listing.mayChange()) {
+      CTestDiscovery.addTasks(plan, command, testCommand);
     } else {
-      CTestTasks.addTasks(plan, command, listing);
+      CTestTasks.addTasks(plan, testCommand, listing);
     }
     return plan.getPlan();
   }

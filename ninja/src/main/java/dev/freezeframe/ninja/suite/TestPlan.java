@@ -16,7 +16,7 @@ final class TestPlan {
   private final WorkflowPlan.Builder plan;
   private final BuildOptions options;
   private final String prefix;
-  private final int targetsTask;
+  private int targetsTask;
 
   /**
    * The names of the added tasks start with {@code program}, after underscores if an edge's does.
@@ -37,6 +37,11 @@ final class TestPlan {
   /** Returns the task that follows every edge. */
   int getTargetsTask() {
     return targetsTask;
+  }
+
+  /** Makes {@code task} follow every edge, and take the role of {@link #getTargetsTask}. */
+  void addPreparation(TaskPlan.Builder task) {
+    targetsTask = addTask(task.addDependencies(targetsTask));
   }
 
   /** {@code suffix} starts with a slash or a space. */

@@ -174,6 +174,31 @@ class TestVerdictIT {
     assertThat(project.buildTargets("--test")).containsExactly("ctest/passing");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void searchForCustomFilesOrdersNoTests(boolean isDiscovered) throws IOException {
+    project.writeFile("empty.cmake", "");
+    configureCmake(
+        "Ninja",
+        """
+        add_custom_target(nested ALL COMMAND mkdir -p nested
+          COMMAND cp ../nested.cmake nested/CTestCustom.ctest)
+        add_test(write touch result)
+        add_test(failing false)
+        add_test(independent printenv SETTING)
+        """
+            + (isDiscovered ? INCLUDE_EMPTY_FILE : ""));
+    project.writeFile("build/CTestCustom.ctest", "set(CTEST_CUSTOM_TESTS_IGNORE failing)");
+    project.writeFile("nested.cmake", "set(ENV{SETTING} 1)");
+
+    TestRun run =
+        new TestRun(
+            cluster, project.runNinja("--test").expectSuccess().parseJson().path("run").asText());
+
+    assertThat(run.getTask("ctest/independent").path("attempt").asInt()).isEqualTo(1);
+    assertThat(project.resolveOutput("CTestCustom.cmake")).doesNotExist();
+  }
+
   @Test
   void outputOfAPreTestCommandIsNoPartOfTheListing() throws IOException {
     configureCmake("Ninja", "add_test(passing true)");
