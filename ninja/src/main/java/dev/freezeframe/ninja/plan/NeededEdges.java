@@ -38,11 +38,19 @@ public final class NeededEdges {
     record Dirty(String reason) implements Verdict {}
   }
 
+  /**
+   * The record of one edge, and what follows from it whatever the verdicts on other edges are.
+   *
+   * @param record is the default instance if the edge has none
+   * @param objection why the record cannot be reused
+   */
+  private record CheckedRecord(
+      EdgeRecord record, Optional<String> objection, List<Difference> differences) {}
+
   private final BuildGraph graph;
-  private final BuildHistory history;
   private final HistoryCheck check;
   private final Predicate<String> isHostPath;
-  private final RecipeHashes recipes;
+  private final List<CheckedRecord> recordsByEdge;
   private final Predicate<BuildEdge> isLocal;
   private final boolean rebuild;
   private final DyndepFiles dyndepFiles;
@@ -70,10 +78,13 @@ public final class NeededEdges {
       boolean rebuild,
       List<String> targets) {
     this.graph = graph;
-    this.history = history;
     this.check = check;
     this.isHostPath = isHostPath;
-    this.recipes = recipes;
+    // The walk of the graph is serial, and would spend most of its time on these lookups.
+    this.recordsByEdge =
+        graph.getEdges().parallelStream()
+            .map(edge -> checkRecord(edge, history, check, recipes))
+            .toList();
     this.isLocal = isLocal;
     this.rebuild = rebuild;
     this.verdictsByEdge = new Verdict[graph.getEdges().size()];
@@ -118,7 +129,7 @@ public final class NeededEdges {
   }
 
   /** Returns the edges with a command that are up to date, as are all of their ancestors. */
-  List<BuildEdge> listCurrentEdges() {
+  public List<BuildEdge> listCurrentEdges() {
     return currentEdges;
   }
 
@@ -147,7 +158,7 @@ public final class NeededEdges {
    * input.
    */
   public Map<Observation, Observation> findSubstitutes(BuildEdge edge) {
-    EdgeRecord record = history.findRecord(edge.getName()).orElseThrow();
+    EdgeRecord record = getRecord(edge);
     if (record.getSubstitutesCount() == 0
         || !record.getAncestryHash().equals(ancestries.getHash(edge))) {
       return Map.of();
@@ -174,7 +185,7 @@ public final class NeededEdges {
     return !overwritten.isEmpty()
         && requiredVersions.addAll(
             listOutdatedEdges().stream()
-                .flatMap(edge -> history.findRecord(edge.getName()).stream())
+                .map(this::getRecord)
                 .filter(EdgeRecord::hasObservations)
                 .flatMap(record -> check.listDifferences(record).stream())
                 .map(Difference::recorded)
@@ -191,11 +202,7 @@ public final class NeededEdges {
   }
 
   private List<String> listDepfileInputs(BuildEdge edge) {
-    return history
-        .findRecord(edge.getName())
-        .filter(_ -> !rebuild)
-        .<List<String>>map(EdgeRecord::getGeneratedInputsList)
-        .orElse(List.of());
+    return rebuild ? List.of() : getRecord(edge).getGeneratedInputsList();
   }
 
   /** A dyndep file that is about to change could form a cycle, so the coordinator reads it. */
@@ -256,15 +263,9 @@ public final class NeededEdges {
     if (rebuild) {
       return new Verdict.Dirty("the build was submitted with --rebuild");
     }
-    Optional<EdgeRecord> record = history.findRecord(edge.getName());
-    if (record.isEmpty()) {
-      return new Verdict.Dirty("this is its first build in the build directory");
-    }
-    if (!record.get().hasObservations() || !record.get().getExecutionReason().isEmpty()) {
-      return new Verdict.Dirty(record.get().getExecutionReason());
-    }
-    if (!record.get().getRecipeHash().equals(recipes.getHash(edge))) {
-      return new Verdict.Dirty("its command, declared files, environment or labels have changed");
+    CheckedRecord checked = recordsByEdge.get(edge.index());
+    if (checked.objection().isPresent()) {
+      return new Verdict.Dirty(checked.objection().get());
     }
     if (hasCurrentDyndep(edge) && !dyndepFiles.hasStatement(edge)) {
       return new Verdict.Dirty("its dyndep file is missing, is malformed or does not mention it");
@@ -275,7 +276,7 @@ public final class NeededEdges {
       }
     }
     Map<Observation, Observation> substitutes = findSubstitutes(edge);
-    for (Difference difference : check.listDifferences(record.get())) {
+    for (Difference difference : checked.differences()) {
       Observation substitute = substitutes.get(difference.recorded());
       if (substitute != null && check.isCurrent(substitute)) {
         continue;
@@ -285,7 +286,28 @@ public final class NeededEdges {
         return new Verdict.Dirty(difference.describe());
       }
     }
-    return offerResult(record.get().getObservations(), hasValidAncestors);
+    return offerResult(checked.record().getObservations(), hasValidAncestors);
+  }
+
+  private static CheckedRecord checkRecord(
+      BuildEdge edge, BuildHistory history, HistoryCheck check, RecipeHashes recipes) {
+    Optional<EdgeRecord> found = history.findRecord(edge.getName());
+    EdgeRecord record = found.orElse(EdgeRecord.getDefaultInstance());
+    String objection;
+    if (found.isEmpty()) {
+      objection = "this is its first build in the build directory";
+    } else if (!record.hasObservations() || !record.getExecutionReason().isEmpty()) {
+      objection = record.getExecutionReason();
+    } else if (!record.getRecipeHash().equals(recipes.getHash(edge))) {
+      objection = "its command, declared files, environment or labels have changed";
+    } else {
+      return new CheckedRecord(record, Optional.empty(), check.listDifferences(record));
+    }
+    return new CheckedRecord(record, Optional.of(objection), List.of());
+  }
+
+  private EdgeRecord getRecord(BuildEdge edge) {
+    return recordsByEdge.get(edge.index()).record();
   }
 
   private static Verdict offerResult(ObservationSet observations, boolean hasValidAncestors) {
@@ -301,11 +323,8 @@ public final class NeededEdges {
           : edge.outputs().stream().filter(this::isMissing).toList();
     }
     if (!edge.isPhony()) {
-      return history
-          .findRecord(edge.getName())
-          .<List<String>>map(EdgeRecord::getMissingOutputsList)
-          .filter(missing -> !missing.isEmpty() && !edge.hasRestat())
-          .orElse(List.of());
+      List<String> missing = getRecord(edge).getMissingOutputsList();
+      return missing.isEmpty() || edge.hasRestat() ? List.of() : missing;
     }
     if (edge.listPrerequisites().isEmpty()) {
       return edge.outputs().stream().filter(this::isMissing).toList();

@@ -11,6 +11,7 @@ import dev.freezeframe.ninja.result.DebugResults;
 import dev.freezeframe.ninja.scan.WorkspaceScanner;
 import dev.freezeframe.ninja.state.BuildSummaries;
 import dev.freezeframe.ninja.state.StateDirectory;
+import dev.freezeframe.protocol.BuildState;
 import dev.freezeframe.protocol.BuildSummary;
 import java.io.Closeable;
 import java.io.IOException;
@@ -58,6 +59,8 @@ public final class BuildLoader implements Closeable {
       DebugResults.deleteOutputs(stateDirectory.getPath());
     }
     String summaryKey = options.createSummaryKey(buildDirectory, manifestName);
+    BackgroundTask<BuildState> state =
+        new BackgroundTask<>("state-reader", stateDirectory::readState);
     BuildSummary summary = stateDirectory.readSummary();
     BuildSummaries.Verdict verdict =
         options.alwaysNeedsRun()
@@ -69,8 +72,27 @@ public final class BuildLoader implements Closeable {
     }
     boolean expectsRun = options.alwaysNeedsRun() || verdict == BuildSummaries.Verdict.CHANGED;
     BackgroundTask.Computation<RunPlanner> createPlanner =
-        () -> new RunPlanner(stateDirectory, options, summaryKey, summary, startTime, expectsRun);
-    BackgroundTask<RunPlanner> early = new BackgroundTask<>("history-check", createPlanner);
+        () ->
+            new RunPlanner(
+                stateDirectory,
+                stateDirectory.readState(),
+                options,
+                summaryKey,
+                summary,
+                startTime,
+                expectsRun);
+    BackgroundTask<RunPlanner> early =
+        new BackgroundTask<>(
+            "history-check",
+            () ->
+                new RunPlanner(
+                    stateDirectory,
+                    state.awaitValue(),
+                    options,
+                    summaryKey,
+                    summary,
+                    startTime,
+                    expectsRun));
     ManifestRegenerator.Result loaded =
         ManifestRegenerator.loadCurrentGraph(
             stateDirectory, manifestName, firstGraph.awaitValue(), dryRun, console::printLine);

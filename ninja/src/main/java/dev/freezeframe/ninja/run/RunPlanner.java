@@ -74,6 +74,7 @@ final class RunPlanner {
    */
   RunPlanner(
       StateDirectory stateDirectory,
+      BuildState state,
       BuildOptions options,
       String summaryKey,
       BuildSummary earlierSummary,
@@ -86,7 +87,7 @@ final class RunPlanner {
     this.summaryKey = summaryKey;
     this.earlierSummary = earlierSummary;
     this.manifestLoadTime = manifestLoadTime;
-    this.state = stateDirectory.readState();
+    this.state = state;
     this.digests = FileDigests.forNewRun(state);
     this.localFiles = new LocalFileView(digests);
     this.scanner = new WorkspaceScanner(stateDirectory, options, digests);
@@ -176,6 +177,10 @@ final class RunPlanner {
     }
     BuildView view = new BuildView(new TreeView(scan.roots(), scan.blobs()), localFiles);
     HistoryCheck check = checkHistory(view, findClient);
+    if (expectsRun) {
+      // The selection leaves all cores but one idle.
+      var _ = CompletableFuture.runAsync(history::serializeState);
+    }
     NeededEdges edges =
         selectEdges(graph, targets, check, view::isHostPath, localPlan::containsEdge);
     List<BuildEdge> outdatedEdges = edges.listOutdatedEdges();

@@ -102,7 +102,7 @@ final class SummaryBuilder {
     }
 
     List<String> namesWithoutSubstitutes = new ArrayList<>();
-    for (BuildEdge edge : edges.getEdges().stream().filter(edges::hasCommand).toList()) {
+    for (BuildEdge edge : edges.listCurrentEdges()) {
       Map<Observation, Observation> substitutes = edges.findSubstitutes(edge);
       if (substitutes.isEmpty()) {
         namesWithoutSubstitutes.add(edge.getName());

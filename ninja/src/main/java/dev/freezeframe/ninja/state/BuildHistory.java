@@ -31,6 +31,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
 
 /**
  * The last result of each edge. Observations are kept in immutable tables, so that a build uploads
@@ -44,6 +46,9 @@ public final class BuildHistory {
   private final Map<String, EdgeRecord> records = new HashMap<>();
   private final Map<Digest, StoredTable> tables = new ConcurrentHashMap<>();
   private final Map<Digest, TableUsage> usages = new ConcurrentHashMap<>();
+
+  /** Empty until {@link #serializeState} has been called for the present records. */
+  private ByteString serializedState = ByteString.EMPTY;
 
   /** Drops the records whose table is missing or damaged. */
   public BuildHistory(BuildState state, StateDirectory stateDirectory) {
@@ -89,13 +94,7 @@ public final class BuildHistory {
 
   /** {@code edgeNames} are distinct and have records with observations. */
   public List<ObservationSubset> collectSubsets(List<String> edgeNames) {
-    Map<Digest, BitSet> indexesByTable = new HashMap<>();
-    for (String name : edgeNames) {
-      EdgeRecord record = requireNonNull(records.get(name));
-      Digest table = getTableDigest(record);
-      getTable(table).addIndexes(record, indexesByTable.computeIfAbsent(table, _ -> new BitSet()));
-    }
-    return indexesByTable.entrySet().stream()
+    return collectIndexes(edgeNames).entrySet().stream()
         .map(
             entry ->
                 ObservationSubset.newBuilder()
@@ -150,9 +149,14 @@ public final class BuildHistory {
   }
 
   /** Adds or replaces records by edge name, and drops the obsolete ones. */
-  public void updateRecords(Map<String, NewRecord> newRecords, BuildGraph graph)
+  public synchronized void updateRecords(Map<String, NewRecord> newRecords, BuildGraph graph)
       throws IOException {
-    records.keySet().removeIf(name -> isObsolete(name, graph) || newRecords.containsKey(name));
+    serializedState = ByteString.EMPTY;
+    records.keySet().parallelStream()
+        .filter(name -> isObsolete(name, graph))
+        .toList()
+        .forEach(records::remove);
+    newRecords.keySet().forEach(records::remove);
     SortedMap<String, NewRecord> reusable = new TreeMap<>();
     newRecords.forEach(
         (name, added) -> {
@@ -183,10 +187,15 @@ public final class BuildHistory {
   }
 
   /** Returns the records as a serialized {@link BuildState}. */
-  public ByteString serializeState() {
-    return StateCodec.serializeItems(
-            records.entrySet(), (state, entry) -> state.putEdges(entry.getKey(), entry.getValue()))
-        .concat(BuildState.newBuilder().addAllTables(usages.values()).build().toByteString());
+  public synchronized ByteString serializeState() {
+    if (serializedState.isEmpty()) {
+      serializedState =
+          StateCodec.serializeItems(
+                  records.entrySet(),
+                  (state, entry) -> state.putEdges(entry.getKey(), entry.getValue()))
+              .concat(BuildState.newBuilder().addAllTables(usages.values()).build().toByteString());
+    }
+    return serializedState;
   }
 
   /**
@@ -231,7 +240,7 @@ public final class BuildHistory {
   private void updateUsage(Digest table, List<String> edgeNames) {
     // Records only ever leave a table.
     if (getUsage(table).getRecordCount() != edgeNames.size()) {
-      BitSet used = collectIndexes(table, edgeNames);
+      BitSet used = requireNonNull(collectIndexes(edgeNames).get(table));
       usages.put(
           table,
           getUsage(table).toBuilder()
@@ -241,12 +250,21 @@ public final class BuildHistory {
     }
   }
 
-  private BitSet collectIndexes(Digest table, List<String> edgeNames) {
-    BitSet indexes = new BitSet();
-    for (String name : edgeNames) {
-      getTable(table).addIndexes(requireNonNull(records.get(name)), indexes);
-    }
-    return indexes;
+  /** Returns the indexes of the observations of {@code edgeNames}, by table. */
+  private Map<Digest, BitSet> collectIndexes(List<String> edgeNames) {
+    return edgeNames.parallelStream()
+        .map(name -> requireNonNull(records.get(name)))
+        .collect(
+            Collectors.groupingBy(
+                BuildHistory::getTableDigest,
+                Collector.of(
+                    BitSet::new,
+                    (indexes, record) ->
+                        getTable(getTableDigest(record)).addIndexes(record, indexes),
+                    (first, second) -> {
+                      first.or(second);
+                      return first;
+                    })));
   }
 
   private TableUsage getUsage(Digest table) {

@@ -24,6 +24,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -150,7 +151,7 @@ public final class StateDirectory implements BlobSource, Closeable {
   public void writeBlob(Digest digest, ByteString content) throws IOException {
     Path file = resolveBlob(digest);
     // A power loss can have damaged an existing one.
-    if (!Files.exists(file) || !ByteString.copyFrom(Files.readAllBytes(file)).equals(content)) {
+    if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), content.toByteArray())) {
       Path temporaryFile = Files.createDirectories(path.resolve("blobs")).resolve("tmp");
       Files.move(
           Files.write(temporaryFile, content.toByteArray()), file, StandardCopyOption.ATOMIC_MOVE);

@@ -18,7 +18,7 @@ import java.util.Optional;
 final class StoredTable {
   private final ByteString encoded;
   private final List<Observation> observations;
-  private Optional<ObservationTable> content = Optional.empty();
+  private volatile Optional<ObservationTable> content = Optional.empty();
 
   StoredTable(ByteString encoded) throws IOException {
     this.encoded = encoded;
@@ -57,7 +57,11 @@ final class StoredTable {
     }
   }
 
-  synchronized ObservationTable getContent() {
+  ObservationTable getContent() {
+    return content.orElseGet(this::decodeContent);
+  }
+
+  private synchronized ObservationTable decodeContent() {
     if (content.isEmpty()) {
       try {
         content = Optional.of(ObservationTables.decodeTable(encoded));
