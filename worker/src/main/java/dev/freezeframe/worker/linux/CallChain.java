@@ -25,7 +25,6 @@ final class CallChain {
   private static final MemorySegment EXIT = Libc.findFunction("_exit");
   private static final MemorySegment GETCONTEXT = Libc.findFunction("getcontext");
   private static final MemorySegment LFIND = Libc.findFunction("lfind");
-  private static final MemorySegment MAKECONTEXT = Libc.findFunction("makecontext");
   private static final MemorySegment MEMCPY = Libc.findFunction("memcpy");
   private static final MemorySegment MEMSET = Libc.findFunction("memset");
   private static final MemorySegment SETCONTEXT = Libc.findFunction("setcontext");
@@ -42,7 +41,6 @@ final class CallChain {
   private static final long SUCCESSOR_OFFSET = 8;
   private static final long STACK_ADDRESS_OFFSET = 16;
   private static final long STACK_SIZE_OFFSET = 32;
-  private static final long ALIGNMENT_BYTES = 16;
 
   /** Far more than the called functions use. */
   private static final long STACK_BYTES = 32 * 1024;
@@ -173,8 +171,12 @@ final class CallChain {
   private long[] createCloneArguments(int furtherFlags, MemorySegment pid) throws ErrnoException {
     // Without a successor, a context calls exit, which would run the JVM's exit handlers.
     addUncheckedCall(EXIT, 0);
-    MemorySegment contexts = arena.allocate(CONTEXT_BYTES * calls.size(), ALIGNMENT_BYTES);
-    MemorySegment stack = arena.allocate(STACK_BYTES + FRAME_BYTES * calls.size(), ALIGNMENT_BYTES);
+    MemorySegment contexts = Libc.allocateUninitialized(arena, CONTEXT_BYTES * calls.size());
+    MemorySegment stack =
+        Libc.allocateUninitialized(arena, STACK_BYTES + FRAME_BYTES * calls.size());
+    // The others are copies, and getcontext leaves some fields alone.
+    contexts.asSlice(0, CONTEXT_BYTES).fill((byte) 0);
+    contexts.asSlice(blockedCallCount * CONTEXT_BYTES, CONTEXT_BYTES).fill((byte) 0);
     SignalMask threadMask = SignalMask.ASYNCHRONOUS.applyToCurrentThread();
     try {
       for (int index = 0; index < calls.size(); index++) {
@@ -194,7 +196,8 @@ final class CallChain {
         // Each call starts higher in the stack, so it overwrites only the frames of earlier calls.
         contexts.set(
             JAVA_LONG, offset + STACK_SIZE_OFFSET, STACK_BYTES + FRAME_BYTES * (index + 1));
-        setFunction(contexts.address() + offset, calls.get(index));
+        Call call = calls.get(index);
+        Libc.makeContext(contexts.address() + offset, call.function(), call.arguments());
       }
     } finally {
       threadMask.applyToCurrentThread();
@@ -221,15 +224,5 @@ final class CallChain {
         throw new IOException("the process was killed before it could " + check.description());
       }
     }
-  }
-
-  private static void setFunction(long contextAddress, Call call) {
-    long[] arguments = new long[3 + call.arguments().length];
-    arguments[0] = contextAddress;
-    arguments[1] = call.function().address();
-    arguments[2] = call.arguments().length;
-    System.arraycopy(call.arguments(), 0, arguments, 3, call.arguments().length);
-    // glibc passes these arguments with 64 bits on x86-64 and AArch64.
-    Libc.callFunction(MAKECONTEXT, arguments);
   }
 }

@@ -39,6 +39,17 @@ final class Libc {
               JAVA_LONG, Collections.nCopies(7, JAVA_LONG).toArray(MemoryLayout[]::new)),
           Linker.Option.firstVariadicArg(1));
 
+  private static final MemorySegment MALLOC = findFunction("malloc");
+  private static final MemorySegment FREE = findFunction("free");
+
+  /** As cheap as {@link #SYSTEM_CALL}. The start of a sandbox calls it some hundred times. */
+  private static final MethodHandle MAKECONTEXT =
+      LINKER.downcallHandle(
+          findFunction("makecontext"),
+          FunctionDescriptor.ofVoid(
+              Collections.nCopies(ARGUMENT_COUNT, JAVA_LONG).toArray(MemoryLayout[]::new)),
+          Linker.Option.firstVariadicArg(3));
+
   private Libc() {}
 
   static MemorySegment findFunction(String name) {
@@ -86,6 +97,39 @@ final class Libc {
     } catch (Throwable e) {
       throw new IllegalStateException("a downcall threw a checked exception", e);
     }
+  }
+
+  /** Calls {@code makecontext}. glibc passes the {@code arguments} with 64 bits. */
+  static void makeContext(long contextAddress, MemorySegment function, long[] arguments) {
+    long[] padded = Arrays.copyOf(arguments, ARGUMENT_COUNT - 3);
+    try {
+      MAKECONTEXT.invokeExact(
+          contextAddress,
+          function.address(),
+          (long) arguments.length,
+          padded[0],
+          padded[1],
+          padded[2],
+          padded[3],
+          padded[4],
+          padded[5]);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException("a downcall threw a checked exception", e);
+    }
+  }
+
+  /**
+   * Returns memory that is aligned to 16 bytes and that {@code arena} frees, but does not clear.
+   */
+  static MemorySegment allocateUninitialized(Arena arena, long sizeBytes) throws ErrnoException {
+    long address = callFunction(MALLOC, sizeBytes);
+    if (address == 0) {
+      throw new ErrnoException("cannot allocate " + sizeBytes + " bytes", getErrno());
+    }
+    return MemorySegment.ofAddress(address)
+        .reinterpret(sizeBytes, arena, _ -> callFunction(FREE, address));
   }
 
   /** Returns the {@code errno} that this thread's last call left. */
