@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.freezeframe.api.Json;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -24,13 +27,14 @@ enum CredentialKind {
   CLUSTER_DIRECTORY("the directory of a cluster"),
   NODE_DIRECTORY("the directory of a node"),
   FOREIGN_KEY("a private key"),
-  FOREIGN_SECRET("a likely secret");
+  FOREIGN_SECRET("a likely secret"),
+  ARCHIVED_SECRET("an archive with a likely secret");
 
   /** Programs read passwords and tokens from these files. */
   private static final Set<String> SECRET_FILE_NAMES =
       Set.of(".env", ".git-credentials", ".netrc", ".pgpass", ".pypirc");
 
-  private static final Set<String> SECRET_DIRECTORY_NAMES = Set.of(".aws", ".gnupg", ".ssh");
+  static final Set<String> SECRET_DIRECTORY_NAMES = Set.of(".aws", ".gnupg", ".ssh");
 
   /** A PEM block at the start of a line or, as in the key of a service account, a JSON string. */
   private static final Pattern FOREIGN_KEY_FORMAT =
@@ -75,36 +79,59 @@ enum CredentialKind {
 
   /** Returns whether this gives access to a cluster, so that no user can choose to upload it. */
   boolean isClusterCredential() {
-    return this != FOREIGN_KEY && this != FOREIGN_SECRET;
+    return this != FOREIGN_KEY && this != FOREIGN_SECRET && this != ARCHIVED_SECRET;
   }
 
   static Optional<CredentialKind> classifyFileName(Path file) {
-    String name = String.valueOf(file.getFileName());
+    return classifyFileName(String.valueOf(file.getFileName()));
+  }
+
+  static Optional<CredentialKind> classifyFileName(String name) {
     return SECRET_FILE_NAMES.contains(name) || name.startsWith(".env.")
         ? Optional.of(FOREIGN_SECRET)
         : Optional.empty();
   }
 
   static Optional<CredentialKind> classifyFile(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      byte[] chunk = input.readNBytes(CHUNK_BYTES);
-      if (chunk.length < CHUNK_BYTES) {
-        return classifyContent(chunk, 0, chunk.length);
+    try (FileChannel channel = FileChannel.open(file)) {
+      InputStream input = Channels.newInputStream(channel);
+      Optional<CredentialKind> kind = classifyStream(input);
+      if (kind.isPresent()) {
+        return kind;
       }
-      int length = CHUNK_BYTES;
-      Optional<CredentialKind> kind = findToken(new String(chunk, ISO_8859_1));
-      while (kind.isEmpty() && length == CHUNK_BYTES) {
-        System.arraycopy(chunk, length - CHUNK_OVERLAP_BYTES, chunk, 0, CHUNK_OVERLAP_BYTES);
-        length =
-            CHUNK_OVERLAP_BYTES
-                + input.readNBytes(chunk, CHUNK_OVERLAP_BYTES, CHUNK_BYTES - CHUNK_OVERLAP_BYTES);
-        kind = findToken(new String(chunk, 0, length, ISO_8859_1));
-      }
-      return kind;
+      channel.position(0);
+      return classifyArchive(input);
     }
   }
 
   static Optional<CredentialKind> classifyContent(byte[] buffer, int offset, int length) {
+    return classifyText(buffer, offset, length)
+        .or(() -> classifyArchive(new ByteArrayInputStream(buffer, offset, length)));
+  }
+
+  /** Reads {@code input} to its end or its first token, and does not look into an archive. */
+  static Optional<CredentialKind> classifyStream(InputStream input) throws IOException {
+    byte[] chunk = input.readNBytes(CHUNK_BYTES);
+    if (chunk.length < CHUNK_BYTES) {
+      return classifyText(chunk, 0, chunk.length);
+    }
+    int length = CHUNK_BYTES;
+    Optional<CredentialKind> kind = findToken(new String(chunk, ISO_8859_1));
+    while (kind.isEmpty() && length == CHUNK_BYTES) {
+      System.arraycopy(chunk, length - CHUNK_OVERLAP_BYTES, chunk, 0, CHUNK_OVERLAP_BYTES);
+      length =
+          CHUNK_OVERLAP_BYTES
+              + input.readNBytes(chunk, CHUNK_OVERLAP_BYTES, CHUNK_BYTES - CHUNK_OVERLAP_BYTES);
+      kind = findToken(new String(chunk, 0, length, ISO_8859_1));
+    }
+    return kind;
+  }
+
+  private static Optional<CredentialKind> classifyArchive(InputStream input) {
+    return ArchivedSecrets.containsSecret(input) ? Optional.of(ARCHIVED_SECRET) : Optional.empty();
+  }
+
+  private static Optional<CredentialKind> classifyText(byte[] buffer, int offset, int length) {
     // A substring search is vectorized, so each slower test has one before it.
     String text = new String(buffer, offset, length, ISO_8859_1);
     if (length <= MAX_DOCUMENT_BYTES

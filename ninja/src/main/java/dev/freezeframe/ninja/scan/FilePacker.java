@@ -113,7 +113,9 @@ final class FilePacker {
       Digest digest = isChanging ? takeSnapshot(file) : digests.getDigest(file);
       // A record as a pack of one file shows that this content has passed the filter.
       if (digests.findPackDigest(List.of(digest)).isPresent() || filter.acceptEntry(file.path())) {
-        digests.recordPackDigest(List.of(digest), digest);
+        if (!filter.isRecognized(file.path())) {
+          digests.recordPackDigest(List.of(digest), digest);
+        }
         addEntry(file, digest);
       }
     } catch (ChangedFileException _) {

@@ -34,7 +34,7 @@ import java.util.function.Predicate;
  */
 public final class FileDigests implements DigestSource {
   /** A cached pack is not read again, so this changes with the rules of what a pack may hold. */
-  private static final byte PACK_KEY_VERSION = 4;
+  private static final byte PACK_KEY_VERSION = 5;
 
   private static final long BOOT_HASH = readBootHash();
 

@@ -9,6 +9,7 @@ import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.storage.DownloadClient;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
@@ -120,6 +121,54 @@ class UploadedCredentialsIT {
     assertThat(project.resolveOutput("optional")).hasSameTextualContentAs(key);
     assertThat(project.runNinja(arguments[0], arguments[1], "--rebuild", "list").stderr())
         .contains("deploy-key: a private key");
+  }
+
+  @Test
+  void archivesWithSecretsAreOmittedInEveryBuild() throws IOException {
+    assumeTrue(NinjaProject.areNamespacesPermitted());
+    NinjaProject project = new NinjaProject(cluster);
+    project.writeFile("token", ClientConfig.load(cluster.getClientConfigFile()).token());
+    project.writeFile("key", "-----BEGIN OPENSSH PRIVATE KEY-----\n");
+    project.writeFile(".ssh/config", "");
+    project.runScript(
+        """
+        mkdir files && head -c 1000000 /dev/urandom >large && gzip <token >files/token.gz &&
+        chmod 644 key && tar czf files/published.tgz key && chmod 600 key &&
+        tar czf files/large.tgz large key && tar cJf files/key.txz key && tar cf files/key.tar key &&
+        python3 -m zipfile -c files/home.zip .ssh && head -c 500000 files/large.tgz >files/cut.tgz
+        """);
+    project.writeManifest("build list: sh\n  c = ls ../files >list\n");
+    Path large = project.directory().resolve("files/large.tgz");
+
+    project.buildTargets("--source-directory", project.directory(), "--include", large);
+    assertThat(Files.readAllLines(project.resolveOutput("list")))
+        .containsExactly("cut.tgz", "large.tgz", "published.tgz");
+
+    assertThat(
+            project
+                .runNinja("--source-directory", project.directory(), "--rebuild")
+                .expectSuccess()
+                .stderr())
+        .contains("large.tgz: an archive with a likely secret");
+    assertThat(Files.readAllLines(project.resolveOutput("list")))
+        .containsExactly("cut.tgz", "published.tgz");
+  }
+
+  @Test
+  @KnownIssue("nested-archive-hides-secret")
+  void archiveOfAnArchiveWithASecretIsOmitted() throws IOException {
+    TestWorkflow workflow = cluster.createWorkflow();
+    Path files = Files.createDirectory(workflow.getDirectory().resolve("files"));
+    Files.writeString(
+        files.resolve("token"), ClientConfig.load(cluster.getClientConfigFile()).token());
+    CommandRunner.forProgram("env", "--chdir", files, "sh", "-c")
+        .run("gzip token && tar czf backup.tgz --remove-files token.gz && touch other")
+        .expectSuccess();
+    workflow.addTask("list", "ls files > out").inputs("files").outputs("out");
+    TestRun run = workflow.submit();
+    run.waitUntilSucceeded();
+
+    assertThat(run.readArtifact("out").lines()).containsExactly("other");
   }
 
   @Test
