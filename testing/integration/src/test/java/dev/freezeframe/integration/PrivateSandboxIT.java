@@ -14,12 +14,15 @@ import dev.freezeframe.fixture.TestWorkflow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An attempt has its own {@code /tmp}, and the host cannot change its files unnoticed. */
 @EnabledIf("dev.freezeframe.integration.NinjaProject#areNamespacesPermitted")
@@ -79,6 +82,47 @@ class PrivateSandboxIT {
 
     assertThat(run.waitUntilFailed().toString()).contains("host has " + file, "host_paths");
     assertThat(run.getTask("shared").path("state").asText()).isEqualTo("succeeded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cc -I%s", "cc -isystem '%s'", "CPATH=/missing:%s cc"})
+  void unobservedTaskDoesNotSkipAHiddenSearchPath(String compiler) throws IOException {
+    expectHostHeaderOrRefusal(compiler.formatted(hostDirectory));
+  }
+
+  @Test
+  @KnownIssue("script-skips-hidden-toolchain")
+  void unobservedScriptDoesNotSkipAHiddenSearchPath() throws IOException {
+    Path script = cluster.createDirectory("tools").resolve("compile.sh");
+    Files.writeString(script, "exec cc -I%s \"$@\"".formatted(hostDirectory));
+
+    expectHostHeaderOrRefusal("sh " + script);
+  }
+
+  @Test
+  void taskMaySearchItsOwnDirectoryOfWhichTheHostHasALeftover() {
+    workflow.addTask(
+        "task", "mkdir %1$s && cc -I%1$s -E - </dev/null && rmdir %1$s".formatted(hostDirectory));
+
+    workflow.submit().waitUntilSucceeded();
+  }
+
+  private void expectHostHeaderOrRefusal(String compiler) throws IOException {
+    Files.writeString(hostDirectory.resolve("stdio.h"), "int from_host;");
+    workflow
+        .addTask("task", "echo '#include <stdio.h>' | " + compiler + " -E - >out")
+        .outputs("out");
+
+    TestRun run = workflow.submit();
+    waitForValue("the run ends", run::getState, List.of("succeeded", "failed")::contains);
+
+    if (run.getState().equals("succeeded")) {
+      assertThat(run.readArtifact("out").contains("from_host"))
+          .as("has the host's header")
+          .isTrue();
+    } else {
+      assertThat(run.getStatus().toString()).contains("host has " + hostDirectory, "host_paths");
+    }
   }
 
   @Test

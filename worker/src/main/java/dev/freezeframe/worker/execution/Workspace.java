@@ -119,9 +119,19 @@ final class Workspace {
         .toList();
   }
 
-  /** Refuses a success whose collected observations show that it has missed a host file. */
+  /**
+   * Refuses a success that has missed a host file, according to its collected observations or,
+   * without any, to the search paths in its command and variables.
+   */
   void checkHiddenReads(AttemptSpecification specification) throws InvalidTreeException {
     Optional<String> path = recorder.flatMap(AccessRecorder::findHiddenRead);
+    if (recorder.isEmpty() && capabilities.namespaces()) {
+      StringBuilder text = new StringBuilder(specification.getCommand());
+      specification
+          .getEnvironmentMap()
+          .forEach((name, value) -> text.append('\n').append(name).append("= ").append(value));
+      path = temporaryDirectories.findHiddenSearchPath(text.toString(), listRoots(specification));
+    }
     if (path.isPresent()) {
       throw new InvalidTreeException(
           "the command looked for a file that it cannot see: "

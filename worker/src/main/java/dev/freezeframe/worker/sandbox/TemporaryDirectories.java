@@ -39,6 +39,15 @@ public record TemporaryDirectories(Optional<Path> hostDirectory, List<Path> shar
       Pattern.compile("(?:(?<![\\w./-])|(?<=\\s-\\w))/(?:tmp|dev/shm)/[^\\s\"':;,|&<>()$*`]+");
 
   /**
+   * Ends where a path is an entry of a search path, such as {@code CPATH=}, or follows {@code -I}.
+   */
+  private static final Pattern SEARCH_PATH_PREFIX =
+      Pattern.compile(
+          "(?:(?:^|\\s)(?:-[BIL]|-isystem|-iquote|-idirafter|--sysroot=?) *[\"']?|PATH= ?(?:\\S*[:\"'])?)\\z");
+
+  private static final int MAX_PREFIX_LENGTH = 4096;
+
+  /**
    * Shares {@code hostPaths}, and each toolchain that {@code searchPath} has in a temporary
    * directory. A task would otherwise find another program of the same name.
    *
@@ -94,6 +103,37 @@ public record TemporaryDirectories(Optional<Path> hostDirectory, List<Path> shar
         .results()
         .map(MatchResult::group)
         .filter(path -> isHiddenHostFile(path, roots))
+        .findFirst();
+  }
+
+  /**
+   * Returns a directory in the host's {@code /tmp} that {@code text} only searches, and that a task
+   * with {@code roots} has neither seen nor created. A program skips it without an error.
+   */
+  public Optional<String> findHiddenSearchPath(String text, Collection<Path> roots) {
+    if (hostDirectory.isEmpty() || !text.contains(TMP + "/")) {
+      return Optional.empty();
+    }
+    List<String> searchedPaths = new ArrayList<>();
+    List<String> otherPaths = new ArrayList<>();
+    for (MatchResult mention : MENTIONED_PATH.matcher(text).results().toList()) {
+      boolean isSearched =
+          SEARCH_PATH_PREFIX
+              .matcher(text)
+              .region(Math.max(0, mention.start() - MAX_PREFIX_LENGTH), mention.start())
+              .find();
+      (isSearched ? searchedPaths : otherPaths).add(mention.group());
+    }
+    return searchedPaths.stream()
+        .filter(path -> path.startsWith(TMP + "/") && isHiddenHostFile(path, roots))
+        .filter(
+            path ->
+                otherPaths.stream()
+                    .noneMatch(other -> path.startsWith(other) || other.startsWith(path)))
+        .filter(
+            path ->
+                !Files.exists(
+                    hostDirectory.get().resolve(TMP.relativize(Path.of(path))), NOFOLLOW_LINKS))
         .findFirst();
   }
 
