@@ -31,8 +31,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The programs and system files of which the results of one run have read several versions. The
- * toolchains of its plan cover only the programs that the commands name.
+ * The host files of which the results of one run have read several versions. The toolchains of its
+ * plan cover only the programs that the commands name.
  *
  * @param names as in {@code Toolchain.digests}
  * @param reasonsByTask why each task that may have read the wrong version is not up to date
@@ -103,10 +103,10 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
     for (Map.Entry<String, List<Observation>> file : byPath.entrySet()) {
       String name = LocalTools.ENTRY_PREFIX + file.getKey();
       boolean isPinned = pinnedNames.contains(name);
-      // If the workers agree, the file has changed over time. A change that recurs is the build's.
-      if (survey.isEmpty()
-          || ToolchainClient.listVersions(survey.get(), name).size() > 1
-          || (!isPinned && countPresentVersions(file.getValue()) > 1)) {
+      if (isMixed(
+          file.getValue(),
+          survey.map(found -> ToolchainClient.listVersions(found, name)),
+          isPinned)) {
         names.add(name);
         for (Observation answer : file.getValue()) {
           // The next run uses this machine's version if a worker has it.
@@ -182,17 +182,68 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
       return false;
     }
     String path = answers.getFirst().getPath();
-    boolean isInstalled =
-        answers.stream()
-                .map(Observation::getType)
-                .anyMatch(
-                    type -> type == Observation.Type.EXECUTABLE || type == Observation.Type.SYMLINK)
-            || (INSTALLED_FILE.matcher(path).matches() && !VARIABLE_FILE.matcher(path).matches());
-    // Tools download files on demand into hidden directories, so their absence cannot be required.
+    boolean isInstalled = isInstalled(answers);
+    // Tools download files on demand, so the absence of just any file cannot be required.
     boolean countsAbsence =
-        !path.contains("/.")
+        (isInstalled || path.startsWith("/etc/"))
+            && !path.contains("/.")
             && answers.stream().anyMatch(answer -> answer.getType() == Observation.Type.ABSENT);
-    return isInstalled && countPresentVersions(answers) + (countsAbsence ? 1 : 0) > 1;
+    return (isInstalled || !VARIABLE_FILE.matcher(path).matches())
+        && countPresentVersions(answers) + (countsAbsence ? 1 : 0) > 1;
+  }
+
+  /**
+   * Returns whether {@code answers}, which have several versions, differ for a reason other than
+   * the build's own writes.
+   *
+   * @param workerVersions the digests that the workers have now, unless those are unknown
+   */
+  private static boolean isMixed(
+      List<Observation> answers, Optional<Set<ByteString>> workerVersions, boolean isPinned) {
+    if (isInstalled(answers)) {
+      // If the workers agree, the file has changed over time. A change that recurs is the build's.
+      return workerVersions.filter(versions -> versions.size() <= 1).isEmpty()
+          || (!isPinned && countPresentVersions(answers) > 1);
+    }
+    // No worker still has the version of a log or counter that a task has read and then changed.
+    return workerVersions
+        .filter(versions -> versions.size() > 1)
+        .filter(
+            versions ->
+                answers.stream()
+                    .filter(answer -> answer.getType() != Observation.Type.ABSENT)
+                    .allMatch(answer -> versions.contains(answer.getDetail())))
+        .isPresent();
+  }
+
+  private static boolean isInstalled(List<Observation> answers) {
+    String path = answers.getFirst().getPath();
+    return answers.stream()
+            .map(Observation::getType)
+            .anyMatch(
+                type -> type == Observation.Type.EXECUTABLE || type == Observation.Type.SYMLINK)
+        || (INSTALLED_FILE.matcher(path).matches() && !VARIABLE_FILE.matcher(path).matches());
+  }
+
+  /**
+   * Returns the host files that the executed {@code results} have read, and of which this machine
+   * has another version or none.
+   */
+  static SortedSet<String> listForeignFiles(
+      List<StagedResult> results, FileView roots, FileView localFiles) throws IOException {
+    Set<Observation> reads = new HashSet<>();
+    results.forEach(staged -> reads.addAll(staged.knownReads()));
+    SortedSet<String> paths = new TreeSet<>();
+    for (Observation read : reads) {
+      String path = read.getPath();
+      if (isHostEntry(read, roots)
+          && (read.getType() != Observation.Type.ABSENT || path.startsWith("/etc/"))
+          && !VARIABLE_FILE.matcher(path).matches()
+          && Observations.findDifference(List.of(read), localFiles).isPresent()) {
+        paths.add(path);
+      }
+    }
+    return paths;
   }
 
   private static long countPresentVersions(List<Observation> answers) {

@@ -141,6 +141,9 @@ final class RunCollector {
       return new RunOutcome(status, mixed.names(), /* isDiscarded= */ true, isAdoptedRun, tests);
     }
     publishResults(publication, mixed, submittedFiles, hostDigests::awaitPrefetches);
+    if (mixed.names().isEmpty()) {
+      reportForeignFiles(downloader.listResults(), submittedFiles);
+    }
     checkManifestCurrent(status);
     boolean isUnconfirmed = isAdoptedRun;
     if (status.state() == RunState.SUCCEEDED) {
@@ -192,6 +195,18 @@ final class RunCollector {
     } else if (!publication.getPublisher().hasConflicts()) {
       console.printLine("Writing the outputs of run " + run + ", whose command was interrupted");
       publishResults(publication, mixed, submittedFiles, () -> {});
+    }
+  }
+
+  private void reportForeignFiles(List<StagedResult> results, TreeView submittedFiles)
+      throws IOException {
+    Set<String> paths =
+        MixedVersions.listForeignFiles(
+            results, submittedFiles, new LocalFileView(digests::getCurrentDigest));
+    if (!paths.isEmpty()) {
+      console.printLine(
+          "The tasks have read the workers' versions of these files, which differ on this machine: "
+              + ToolchainPlanner.formatNames(paths));
     }
   }
 

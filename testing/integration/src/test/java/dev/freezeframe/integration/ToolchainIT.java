@@ -2,6 +2,8 @@ package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.files.FileStatus;
+import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TestCluster;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Builds on workers that find different versions of one program in their search paths. */
@@ -170,6 +173,52 @@ class ToolchainIT {
 
     assertThat(readOutputs()).hasSize(1);
     assertThat(project.buildTargets()).isEmpty();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void tasksUseOneVersionOfAConfigurationFile() throws IOException {
+    Path settings = Files.writeString(toolDirectory.resolve("tool.conf"), "old");
+    cluster.terminateNode("worker-1");
+    replaceFileForCommand(settings, "new")
+        .run(
+            "local",
+            "start",
+            "--directory",
+            cluster.getDirectory(),
+            "--coordinators",
+            1,
+            "--workers",
+            3,
+            "--slots",
+            1)
+        .expectSuccess();
+    cluster.start();
+    // Each task waits until some task has read each version.
+    writeScriptEdges(
+        """
+        version=$(cat %s); mkdir -p %2$s/.seen/$version
+        until [ -d %2$s/.seen/old ] && [ -d %2$s/.seen/new ]; do sleep 0.05; done; echo $version
+        """
+            .formatted(settings, toolDirectory));
+
+    assertThat(project.runNinja().expectSuccess().stderr())
+        .contains("several versions of path " + settings);
+    assertThat(readOutputs()).containsExactly("old\n");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void commandNamesAConfigurationFileThatDiffersOnTheClient() throws IOException {
+    Path settings = Files.writeString(toolDirectory.resolve("tool.conf"), "old");
+    writeScriptEdges("cat " + settings);
+
+    assertThat(
+            replaceFileForCommand(settings, "new")
+                .run("ninja", "-C", project.getBuildDirectory())
+                .expectSuccess()
+                .stderr())
+        .contains("differ on this machine: " + settings);
   }
 
   @Test
@@ -374,6 +423,16 @@ class ToolchainIT {
 
     assertThat(project.runNinja("--detach", "--label", "late=yes").expectExitCode(5).stdout())
         .contains("no worker has said which versions");
+  }
+
+  /** Returns a CLI whose commands, and the nodes that they start, see another {@code file}. */
+  private CommandRunner replaceFileForCommand(Path file, String content) throws IOException {
+    Path replacement = Files.writeString(toolDirectory.resolve("replacement"), content);
+    // A read within 20 ms of a change has no known answer.
+    FileStatus status = FileStatus.readStatus(replacement);
+    Polling.waitUntil("the files are stable", () -> status.isStableSince(Instant.now()));
+    String script = "mount --bind %s %s && exec \"$@\"".formatted(replacement, file);
+    return cluster.getCli().withWrapper("unshare", "--mount", "sh", "-c", script, "sh");
   }
 
   private void writeScriptEdges(String script) throws IOException {
