@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The file {@code .ninja_log}, which has the command that built each output. After the header, a
@@ -33,6 +34,10 @@ final class NinjaLog {
 
     static Entry forRemoteExecution(long modifiedTimeNanos, long commandHash) {
       return new Entry(0, 0, modifiedTimeNanos, commandHash);
+    }
+
+    long getDurationNanos() {
+      return TimeUnit.MILLISECONDS.toNanos(endMs - startMs);
     }
 
     boolean isLocalExecution() {

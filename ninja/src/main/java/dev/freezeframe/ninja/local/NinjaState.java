@@ -90,18 +90,31 @@ public final class NinjaState {
         .map(NinjaLog.Entry::modifiedTimeNanos);
   }
 
+  /**
+   * Returns whether {@code ninja} has run {@code edge} last, and was running it at that time.
+   * {@code ninja -t restat} moves the logged time to that of an edited output, so the end does not
+   * suffice.
+   */
+  public boolean wasRunningAt(BuildEdge edge, long timeNanos) throws IOException {
+    if (!hasEndedAfter(edge, timeNanos)) {
+      return false;
+    }
+    NinjaLog.Entry entry = findEntry(edge.getName()).orElseThrow();
+    return timeNanos + FILE_CLOCK_TICK.toNanos()
+        >= entry.modifiedTimeNanos() - entry.getDurationNanos();
+  }
+
   /** Returns whether {@code ninja} has run {@code edge} last, and had not ended it by that time. */
-  public boolean hasEndedAfter(BuildEdge edge, long timeNanos) throws IOException {
+  boolean hasEndedAfter(BuildEdge edge, long timeNanos) throws IOException {
     Optional<NinjaLog.Entry> entry =
         findEntry(edge.getName()).filter(NinjaLog.Entry::isLocalExecution);
     if (entry.isEmpty() || timeNanos > findTimeNanos(graph.getLogFile().toString()).orElse(0L)) {
       return false;
     }
     // Depending on the version, the logged time is that of the start or of the output.
-    long durationNanos = TimeUnit.MILLISECONDS.toNanos(entry.get().endMs() - entry.get().startMs());
     long endTimeNanos =
         Math.min(
-            entry.get().modifiedTimeNanos() + durationNanos,
+            entry.get().modifiedTimeNanos() + entry.get().getDurationNanos(),
             findTimeNanos(edge.getName()).orElse(0L) + MAX_EPILOGUE_DURATION.toNanos());
     return timeNanos <= endTimeNanos + FILE_CLOCK_TICK.toNanos();
   }

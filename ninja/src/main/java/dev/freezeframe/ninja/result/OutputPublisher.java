@@ -60,6 +60,8 @@ public final class OutputPublisher {
   private final Set<String> unorderedPaths = new TreeSet<>();
 
   private final Set<String> undonePaths = new TreeSet<>();
+  private final DirectoryModes directoryModes =
+      new DirectoryModes(task -> findAncestors(requireNonNull(resultsByTask.get(task)).result()));
   private boolean trustsFileDigests;
 
   /**
@@ -291,7 +293,10 @@ public final class OutputPublisher {
         } else {
           FileEntry.Builder entry = output.toBuilder().setPath(path);
           if (output.hasDirectory()) {
-            selectDirectoryMode(entry, changes.findChange(path), staged.stagingDirectory());
+            selectDirectoryMode(entry, changes.findChange(path), staged);
+            if (output.hasMode()) {
+              directoryModes.addReport(path, result.getTask(), output.getMode());
+            }
           }
           changes.addChange(
               new LocalChange(
@@ -328,9 +333,9 @@ public final class OutputPublisher {
         && !ancestors.get(earlier.task());
   }
 
-  /** {@code stagingDirectory} has the mode that this machine gives a new directory. */
+  /** The staging directory has the mode that this machine gives a new directory. */
   private void selectDirectoryMode(
-      FileEntry.Builder entry, Optional<LocalChange> previous, Path stagingDirectory)
+      FileEntry.Builder entry, Optional<LocalChange> previous, StagedResult staged)
       throws IOException {
     String path = entry.getPath();
     if (submitted.getVersion(path).getDeleted()
@@ -340,9 +345,19 @@ public final class OutputPublisher {
       entry.clearMode();
     } else if (!entry.hasMode() && previous.isPresent()) {
       if (!previous.get().entry().hasDirectory()) {
-        entry.setMode(FileMetadata.readMode(stagingDirectory) & FileMetadata.PERMISSION_BITS);
+        entry.setMode(
+            FileMetadata.readMode(staged.stagingDirectory()) & FileMetadata.PERMISSION_BITS);
       } else if (previous.get().entry().hasMode()) {
         entry.setMode(previous.get().entry().getMode());
+      }
+    } else if (previous.isPresent() && !entry.getCreated()) {
+      FileEntry earlier = previous.get().entry();
+      if (earlier.hasDirectory()
+          && earlier.hasMode()
+          && earlier.getMode() != entry.getMode()
+          && directoryModes.hasInheritedMode(
+              path, staged.result().getTask(), entry.getMode(), submitted.getVersion(path))) {
+        entry.setMode(earlier.getMode());
       }
     }
   }

@@ -279,7 +279,7 @@ public final class StatefulEdges {
         isInBuildDirectory(path)
             ? execution.declaresTree(path)
                 || execution.isCompilation()
-                || ninja.hasEndedAfter(execution.getEdge(), file.getModifiedTimeNs())
+                || ninja.wasRunningAt(execution.getEdge(), file.getModifiedTimeNs())
             : execution.declaresTree(path) && execution.isCompilation();
     return !isProduct
         && !writtenPaths.contains(path)

@@ -2,6 +2,7 @@ package dev.freezeframe.ninja.run;
 
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.workflow.InvalidWorkflowException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,14 @@ public record ClientEnvironment(Map<String, String> variables) {
       Pattern.compile(
           "PATH|TMPDIR|PWD|OLDPWD|SHLVL|_|LC_ALL|PYTHONDONTWRITEBYTECODE|SCCACHE_SERVER_UDS|FREEZEFRAME_\\w+");
 
-  private static final Pattern REFERENCE = Pattern.compile("\\$\\{?([A-Za-z_]\\w*)");
+  /**
+   * They describe the login session, and many scripts mention them without an effect on outputs.
+   */
+  private static final Pattern SESSION_NAME =
+      Pattern.compile(
+          "HOME|USER|LOGNAME|HOSTNAME|SHELL|TERM|DISPLAY|COLUMNS|LINES|LANG|LANGUAGE|LC_\\w+");
+
+  static final Pattern REFERENCE = Pattern.compile("\\$\\{?([A-Za-z_]\\w*)");
 
   /** Returns the variables of every task, given the {@code --env} options. */
   public Map<String, String> createTaskEnvironment(Map<String, String> options) {
@@ -62,29 +70,49 @@ public record ClientEnvironment(Map<String, String> variables) {
     return environment;
   }
 
-  /** Refuses a command that expands a variable which it would have inherited, but does not get. */
-  void checkReferences(List<TaskPlan> tasks) {
+  /**
+   * Refuses a task whose command, or a script that it starts, reads a variable which it would have
+   * inherited, but does not get.
+   */
+  void checkReferences(List<TaskPlan> tasks, Path buildDirectory) {
+    CommandScripts scripts =
+        new CommandScripts(
+            buildDirectory, name -> isSet(name) && !SESSION_NAME.matcher(name).matches());
     for (TaskPlan task : tasks) {
       String command = task.getCommand();
-      if (command.indexOf('$') < 0) {
-        continue;
+      if (command.indexOf('$') >= 0) {
+        for (Matcher reference = REFERENCE.matcher(command); reference.find(); ) {
+          checkReference(task, reference.group(1), "the command");
+        }
       }
-      for (Matcher reference = REFERENCE.matcher(command); reference.find(); ) {
-        String name = reference.group(1);
-        if (!variables.getOrDefault(name, "").isEmpty()
-            && !task.containsEnvironment(name)
-            && !PROVIDED_NAME.matcher(name).matches()
-            && !isAssigned(name, command)) {
-          throw new InvalidWorkflowException(
-              "the command of \"%s\" uses $%s, which is set here but not in tasks. Pass --env %2$s to use this value, or --env %2$s= for an empty one"
-                  .formatted(task.getName(), name));
+      // A cacheable command starts only compilers, archivers and linkers.
+      if (!task.getCacheable()) {
+        for (CommandScripts.Script script : scripts.listScripts(command)) {
+          script
+              .variableNames()
+              .forEach(name -> checkReference(task, name, "the script " + script.file()));
         }
       }
     }
   }
 
+  private void checkReference(TaskPlan task, String name, String reader) {
+    if (isSet(name)
+        && !task.containsEnvironment(name)
+        && !PROVIDED_NAME.matcher(name).matches()
+        && !isAssigned(name, task.getCommand())) {
+      throw new InvalidWorkflowException(
+          "%s of \"%s\" uses $%s, which is set here but not in tasks. Pass --env %3$s to use this value, or --env %3$s= for an empty one"
+              .formatted(reader, task.getName(), name));
+    }
+  }
+
+  private boolean isSet(String name) {
+    return !variables.getOrDefault(name, "").isEmpty();
+  }
+
   /** Returns whether {@code command} gives the variable a value of its own. */
-  private static boolean isAssigned(String name, String command) {
+  static boolean isAssigned(String name, String command) {
     return Pattern.compile(
             "(^|[\\s;&|(])(%s=(?!\\S*\\$\\{?%1$s\\b)|(for|read) %1$s\\b)".formatted(name))
         .matcher(command)

@@ -33,6 +33,7 @@ import dev.freezeframe.protocol.HashedFile;
 import dev.freezeframe.protocol.WorkflowPlan;
 import dev.freezeframe.workflow.InvalidWorkflowException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,12 +156,12 @@ final class RunPlanner {
       Supplier<Optional<FreezeframeClient>> findClient,
       Consumer<String> printLine)
       throws IOException, InterruptedException {
-    boolean hasAdopted = adoptResults(graph);
+    boolean hasNewRecords = updateHistory(graph);
     hashRecipes(graph);
     Optional<TestSuite> tests = loadTests(graph);
     List<String> targets = resolveTargets(graph, tests);
     if (localCheck.isPresent()
-        && !hasAdopted
+        && !hasNewRecords
         && selectEdges(graph, targets, localCheck.get(), _ -> true, localPlan::containsEdge)
             .listOutdatedEdges()
             .isEmpty()) {
@@ -293,14 +294,20 @@ final class RunPlanner {
     return targets;
   }
 
-  /** Returns whether the history has changed. {@code ninja} has used no {@code --env} or labels. */
+  /** {@code ninja} has used no {@code --env} or labels. */
   private boolean adoptResults(BuildGraph graph) throws IOException {
-    if (options.rebuild()
-        || !System.getenv().entrySet().containsAll(options.environment().entrySet())
-        || !options.labels().isEmpty()
-        || options.fixedPath().isPresent()
-        || !new AdoptedResults(graph, localFiles, recipes, getNinjaState(graph))
-            .adoptResults(history)) {
+    return !options.rebuild()
+        && System.getenv().entrySet().containsAll(options.environment().entrySet())
+        && options.labels().isEmpty()
+        && options.fixedPath().isEmpty()
+        && new AdoptedResults(graph, localFiles, recipes, getNinjaState(graph))
+            .adoptResults(history);
+  }
+
+  /** Adds what {@code ninja} knows to the history, and returns whether that has changed it. */
+  private boolean updateHistory(BuildGraph graph) throws IOException {
+    boolean hasAdopted = adoptResults(graph);
+    if (!NewProducers.orderReaders(graph, history, getNinjaState(graph)) && !hasAdopted) {
       return false;
     }
     if (!options.modes().contains(BuildOptions.Mode.DRY_RUN)) {
@@ -342,7 +349,8 @@ final class RunPlanner {
         () -> {
           WorkflowPlan.Builder plan =
               tests.isPresent() ? tests.get().buildPlan(builder) : builder.buildPlan();
-          new ClientEnvironment(System.getenv()).checkReferences(plan.getTasksList());
+          new ClientEnvironment(System.getenv())
+              .checkReferences(plan.getTasksList(), Path.of(workspace.getBuildDirectory()));
           plan.getSettingsBuilder()
               .setName(workspace.getBuildDirectory())
               .setWorkspace(workspace)

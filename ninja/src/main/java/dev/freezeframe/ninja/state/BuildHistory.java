@@ -135,6 +135,41 @@ public final class BuildHistory {
                     && observation.getType() != Observation.Type.ABSENT);
   }
 
+  /** Returns those of the absolute {@code paths} that each edge has found, by edge name. */
+  public Map<String, List<String>> findReaders(Set<String> paths) {
+    Map<Digest, BitSet> matchesByTable = new HashMap<>();
+    for (Digest digest : paths.isEmpty() ? Set.<Digest>of() : tables.keySet()) {
+      StoredTable table = getTable(digest);
+      Arrays.stream(getUsedIndexes(digest).stream().toArray())
+          .parallel()
+          .filter(index -> paths.contains(table.getObservation(index).getPath()))
+          .filter(index -> table.getObservation(index).getType() != Observation.Type.ABSENT)
+          .boxed()
+          .toList()
+          .forEach(index -> matchesByTable.computeIfAbsent(digest, _ -> new BitSet()).set(index));
+    }
+    Map<String, List<String>> pathsByEdge = new ConcurrentHashMap<>();
+    if (!matchesByTable.isEmpty()) {
+      records.entrySet().parallelStream()
+          .filter(entry -> matchesByTable.containsKey(getTableDigest(entry.getValue())))
+          .forEach(
+              entry -> {
+                StoredTable table = getTable(getTableDigest(entry.getValue()));
+                BitSet matches =
+                    requireNonNull(matchesByTable.get(getTableDigest(entry.getValue())));
+                List<String> found =
+                    Arrays.stream(table.listIndexes(entry.getValue()))
+                        .filter(matches::get)
+                        .mapToObj(index -> table.getObservation(index).getPath())
+                        .toList();
+                if (!found.isEmpty()) {
+                  pathsByEdge.put(entry.getKey(), found);
+                }
+              });
+    }
+    return pathsByEdge;
+  }
+
   /** Adds the tables to {@code blobs}, and returns them as the entries of an upload. */
   public List<FileEntry> addTables(ScannedBlobs blobs) {
     return tables.values().stream()

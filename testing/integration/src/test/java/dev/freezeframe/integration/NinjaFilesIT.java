@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
@@ -633,5 +634,34 @@ class NinjaFilesIT {
     cli.run("ninja", "-C", project.getBuildDirectory(), "--env", "RELEASE").expectSuccess();
 
     assertThat(project.resolveOutput("out")).hasContent("7 beta");
+  }
+
+  @Test
+  void scriptDoesNotLoseAVariable() throws IOException {
+    expectVariableOrRefusal("sh ../print.sh");
+  }
+
+  @Test
+  @KnownIssue("program-misses-variable-of-client")
+  void programDoesNotLoseAVariable() throws IOException {
+    expectVariableOrRefusal("printenv RELEASE");
+  }
+
+  private static void expectVariableOrRefusal(String command) throws IOException {
+    NinjaProject project = new NinjaProject(cluster);
+    project.writeFile("print.sh", "echo $RELEASE");
+    project.writeManifest("build out: sh\n  c = %s >out || true\n".formatted(command));
+
+    CommandResult result =
+        cluster
+            .getCli()
+            .withEnvironment("RELEASE", "beta")
+            .run("ninja", "-C", project.getBuildDirectory());
+
+    if (result.exitCode() == 0) {
+      assertThat(project.resolveOutput("out")).hasContent("beta");
+    } else {
+      assertThat(result.stderr()).contains("--env RELEASE");
+    }
   }
 }

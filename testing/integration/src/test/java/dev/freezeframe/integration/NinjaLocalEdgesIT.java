@@ -1,6 +1,7 @@
 package dev.freezeframe.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.CommandResult;
@@ -356,6 +357,15 @@ class NinjaLocalEdgesIT {
 
   @Test
   void ninjaThatIsInstalledAfterTheFirstBuildRepeatsNoPatch() throws IOException {
+    buildWithoutNinja();
+
+    project.buildTargets();
+
+    expectNoWorkForNinja();
+    assertThat(project.resolveOutput("product")).hasContent("patched-a");
+  }
+
+  private void buildWithoutNinja() throws IOException {
     project.writeManifest(PATCH_EDGES);
     Path programDirectory = cluster.createDirectory("programs");
     Files.createSymbolicLink(programDirectory.resolve("ninja"), Path.of("/bin/false"));
@@ -364,10 +374,18 @@ class NinjaLocalEdgesIT {
         .withEnvironment("PATH", programDirectory + ":" + System.getenv("PATH"))
         .run("ninja", "-C", project.getBuildDirectory())
         .expectSuccess();
+  }
 
-    project.buildTargets();
+  @Test
+  @KnownIssue("late-ninja-repeats-patch")
+  void ninjaThatRunsRightAfterItsInstallationRepeatsNoPatch() throws IOException {
+    assumeTrue(
+        project.runScript("ninja --version").matches("(?s)1\\.1[0-2]\\..*"),
+        "ninja reads a log of version 7");
+    buildWithoutNinja();
 
-    expectNoWorkForNinja();
+    project.runScript("ninja -C build");
+
     assertThat(project.resolveOutput("product")).hasContent("patched-a");
   }
 

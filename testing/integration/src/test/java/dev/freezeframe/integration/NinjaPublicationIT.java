@@ -124,6 +124,57 @@ class NinjaPublicationIT {
     assertThat(runShell("gzip -dc build/page.gz")).isEqualTo("text\n");
   }
 
+  /** The task that writes below the directory comes last in the plan or first. */
+  @ParameterizedTest
+  @ValueSource(strings = {"restrict write", "write restrict"})
+  void writeBelowADirectoryUndoesNoIndependentChmod(String targets) throws IOException {
+    runShell("mkdir -m 750 common restored");
+    project.writeManifest(
+        """
+        build restrict: sh
+          c = chmod 700 ../common ../restored && touch restrict
+        build write: sh
+          c = touch ../common/first write
+        build join: sh %s
+          c = touch ../common/second join && chmod 750 ../restored
+        """
+            .formatted(targets));
+
+    project.buildTargets();
+
+    assertThat(runShell("stat -c %a common restored")).isEqualTo("700\n750\n");
+  }
+
+  @Test
+  void compileFollowsTheNewProducerOfItsHeader() throws IOException {
+    project.writeFile("main.c", "#include \"value.h\"\nint main(void) { return VALUE; }");
+    project.writeFile("build/value.h", "#define VALUE 1");
+    String edges = "build main.o: cc ../main.c\nbuild main: link main.o\n";
+    project.writeManifest(edges);
+    project.buildTargets();
+    project.writeManifest(edges + "build value.h: sh\n  c = echo '#define VALUE 0' >value.h\n");
+
+    assertThat(project.buildTargets()).contains("main.o");
+
+    project.runProgram("main");
+  }
+
+  @Test
+  void restatOfNinjaHidesNoEditOfAnUndeclaredOutput() throws IOException {
+    NinjaProject.assumeInstalled("ninja");
+    project.writeManifest("build out: sh\n  c = echo 1 >out && echo 2 >side\n");
+    runShell(
+        """
+        ninja -C build && echo first >build/side && echo second >build/out
+        touch -d '1 hour' build/side && touch -d '2 hours' build/out
+        ninja -C build -t restat && touch -d '3 hours' build/.ninja_log
+        """);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("side")).hasContent("first");
+  }
+
   private Instant getModifiedTime(String output) throws IOException {
     return Files.getLastModifiedTime(project.resolveOutput(output)).toInstant();
   }
