@@ -105,3 +105,22 @@ on eight shared cores of a machine with a load of 130 to 300, so the times are o
 
 The tests are right but far too slow, for two reasons. Each task starts `ctest`, which makes 8,500 `stat` calls and 876 `getdents` calls in this project, all of them observed. And the tests
 list a directory to which earlier ones add files, so 214 ran again, mostly one after another.
+
+**Wrong guess:** that it was the tests which listed that directory. HDF5 has a `CTestCustom.ctest`, and CTest then searches the whole build tree for more, which also explains those calls. It skips the search if `CTestCustom.cmake` exists.
+One task now searches, and each test's task has a `CTestCustom.cmake` that includes the result while it runs. A response file would have stayed in the build directory after a failure.
+The 461 tests of HDF5 1.14.5 then took 14.0 s at a load of 80, with four workers. Each `ctest` still parses all 2,456 tests for 0.1 s, which alone is 6 s on eight cores.
+
+## Leads from reading
+
+Each scenario ran with `ninja` alone and with Freezeframe in a twin directory.
+
+| Lead | Scenarios | Outcome |
+| --- | --- | --- |
+| A partial build loses a patch if the creator uses `copy_if_different` | 11 | Refuted. |
+| `ninja -t restat` makes an edit look like the work of `ninja` | 5 | Reproduced for an undeclared output in the build directory whose declared output was edited later. A product must now have a time within its edge's execution. |
+| A user's file is recorded as published, and deleted by `--rebuild` | 3 | Refuted. `--rebuild` deletes nothing. |
+| One stamp serves all manifests | 1 | Nothing is lost. A stamp of another manifest leaves the comparison of times, as in `ninja`. |
+| An edge undoes an independent `chmod` of a directory | 3 | Reproduced for a directory with an unusual mode, and fixed in the publication. A task that follows both may still see the earlier mode: `write-hides-independent-chmod`. |
+| A header that becomes an output gets no order | 1 | Reproduced: the build succeeded with the old header. `NewProducers` now consults `.ninja_deps`. |
+| `ninja` is installed after a build, and runs first | 1 | `late-ninja-repeats-patch`. Each version discards the logs of the others, so no format is safe. |
+| The programs of a failed nested `make` are not compared | 0 | Not tried. It can mix versions, but loses no file. |

@@ -26,8 +26,9 @@ It is a directory on the worker's disk, since a tmpfs would turn a linker's temp
 host's `/tmp` as its lower directory would keep toolchains visible, but also stale files, and overlaps a data directory in `/tmp`.
 
 A hidden toolchain can be silent: a compiler takes the system's header if `-I/tmp/sdk` is empty, and a shell takes the next directory of `PATH`. So directories
-on `PATH` are shared, and an observed task fails if it has looked for a file that the host has. An unobserved task that falls back silently
-is not detected. Sharing every existing path that a command mentions was rejected, because a leftover of a local build would make two tasks share it again.
+on `PATH` are shared, and an observed task fails if it has looked for a file that the host has. An unobserved task fails if its command or variables search such a directory,
+as with `-I` or `CPATH`, and neither mention it otherwise nor create it. That is the attempt for `script-skips-hidden-toolchain`, whose test still fails with it, since the option is inside a script.
+Observing every task would close it, at [10 µs or more for each call](read-observation.md#the-cost-of-a-call). Sharing every existing path that a command mentions was rejected, because a leftover of a local build would make two tasks share it again.
 
 ## What a review found
 
@@ -78,3 +79,13 @@ and the registration of the watch. A cluster does not resolve such a difference.
 | --- | --- | --- |
 | root | 471, 606, 507 | 504, 471, 552 |
 | nobody | 441, 490, 461 | 468, 493, 538 |
+
+A profile then showed 0.28 ms of each start in building the chain of calls. These are again the 10th percentile and the median, as root, at a load average of 117 to 200:
+
+| Launches | 817b4cac | 69ac3ce9 | No clearing of contexts and stacks, and `makecontext` without `errno` (kept) | Also one allocation for all arguments (dropped) |
+| --- | --- | --- | --- | --- |
+| 1,000 | 2.40, 3.04 | 2.57, 3.25 | | |
+| 2,500 | 1.93, 2.68 | 2.06, 2.81 | 2.00, 2.74 | |
+| 3,000 | 2.82, 4.35 | | 2.89, 4.50 | 2.92, 4.51 |
+
+That halves the difference, to 0.07 ms at the 10th percentile, or 2 to 3%. **The aim is still missed.** The private directories need three more mount calls, and their planning and watch take 0.1 ms of CPU time.

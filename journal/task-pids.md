@@ -32,8 +32,9 @@ separately.
 ## With a private /tmp
 
 Each attempt now has [its own `/tmp` and `/dev/shm`](private-sandbox.md), so an overrun matters only for other shared directories and for abstract
-sockets. It remains the known issue `overrun-pid-range-shares-file-name`. These ways to close it were rejected by reasoning, and not built:
+sockets. It remains the known issue `overrun-pid-range-shares-file-name`. Two ways to close it were tried with `unshare -Urpf` on Linux 7.3, and a third was rejected by reasoning:
 
-- A namespace's own `pid_max`, from Linux 6.14, ends a range, but the counter then wraps to 300 and passes through every lower range.
+- A namespace's own `pid_max` should end a range. With a limit of 102,048, the PIDs were 102,046, 102,047, 300 and 301, so the counter then passes through every lower range and the host's.
+- A sampler could move the counter before it reaches the neighbor. Four forking shells on a loaded machine used up to 120 PIDs between samples 10 ms apart, 562 at 100 ms and 8,183 at 1 s.
+  A range can have 128, so even 100 samples per second and sandbox, each from a process inside the namespace, leave no margin.
 - Failing or repeating a task that has overrun its range refuses large `configure` scripts and nested builds on a busy machine, nearly always without a collision.
-- Moving the counter needs a process in the namespace and a sample of the counter, and a task can fork past its neighbor between two samples.

@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import java.io.IOException;
@@ -128,7 +129,7 @@ class NinjaPublicationIT {
   @ParameterizedTest
   @ValueSource(strings = {"restrict write", "write restrict"})
   void writeBelowADirectoryUndoesNoIndependentChmod(String targets) throws IOException {
-    runShell("mkdir -m 750 common restored");
+    runShell("git init -q && mkdir -m 750 common restored");
     project.writeManifest(
         """
         build restrict: sh
@@ -143,6 +144,26 @@ class NinjaPublicationIT {
     project.buildTargets();
 
     assertThat(runShell("stat -c %a common restored")).isEqualTo("700\n750\n");
+  }
+
+  /** Whichever layer is on top, it has the earlier mode of one of the directories. */
+  @Test
+  @KnownIssue("write-hides-independent-chmod")
+  void descendantSeesAChmodBesideAnIndependentWrite() throws IOException {
+    runShell("mkdir -m 750 build build/first build/second");
+    project.writeManifest(
+        """
+        build one: sh
+          c = chmod 700 first && touch second/file one
+        build other: sh
+          c = chmod 700 second && touch first/file other
+        build modes: sh one other
+          c = stat -c %a first second >modes
+        """);
+
+    project.buildTargets();
+
+    assertThat(project.resolveOutput("modes")).hasContent("700\n700\n");
   }
 
   @Test
