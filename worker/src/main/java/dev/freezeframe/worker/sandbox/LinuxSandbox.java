@@ -85,7 +85,7 @@ final class LinuxSandbox implements Sandbox {
     discards = new DiscardControl(this, supervisor.getLoop(), delays);
     heldCallStop = new HeldCallStop(this, supervisor.getLoop(), delays);
     stalls = new StallMonitor(delays, time, outputFiles.log());
-    signals = new SignalWatchControl(this, freezer, attachments, time, outputFiles.log());
+    signals = new SignalWatchControl(this, freezer, attachments, time, hooks, outputFiles.log());
     tracingHold = new TracingHold(this, freezer, supervisor.getLoop());
   }
 
@@ -594,6 +594,7 @@ final class LinuxSandbox implements Sandbox {
   /** Records what the last stops have left open, once all processes are gone. */
   void finishStops() {
     recordInterruption();
+    signals.recordUnfilteredWatch();
     heldCallStop.setCallHeld(false);
   }
 

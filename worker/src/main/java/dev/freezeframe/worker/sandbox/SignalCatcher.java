@@ -8,7 +8,8 @@ import java.util.function.Supplier;
 public interface SignalCatcher {
   /**
    * Traces every thread from now on, which slows forks, signals and translated calls. It takes
-   * effect before an unstarted command starts. {@code listener} must not block.
+   * effect before an unstarted command starts, and can stop an executing one briefly. {@code
+   * listener} must not block.
    */
   void enable(Consumer<FatalSignal> listener);
 

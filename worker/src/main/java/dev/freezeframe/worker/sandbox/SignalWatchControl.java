@@ -28,6 +28,7 @@ final class SignalWatchControl implements SignalCatcher {
   private final LinuxSandbox sandbox;
   private final TaskFreezer freezer;
   private final VirtualTime time;
+  private final VirtualTimeHooks hooks;
   private final LogPipe log;
   private volatile Optional<Consumer<FatalSignal>> listener = Optional.empty();
   private volatile boolean hasOwnTracer;
@@ -52,8 +53,10 @@ final class SignalWatchControl implements SignalCatcher {
       TaskFreezer freezer,
       AttachmentCounter attachments,
       VirtualTime time,
+      VirtualTimeHooks hooks,
       LogPipe log) {
     this.time = time;
+    this.hooks = hooks;
     this.sandbox = sandbox;
     this.freezer = freezer;
     this.log = log;
@@ -78,7 +81,14 @@ final class SignalWatchControl implements SignalCatcher {
             tracees.getWatch().enable(newListener, sandbox.getLifecycle()::isMainProcess);
           }
         });
-    sandbox.submitAction(this::beginWatch);
+    sandbox.submitAction(hasFilter() ? this::beginWatch : this::requestFilter);
+  }
+
+  /** Only the filter reports the task's own tracers, and only a stop can install it. */
+  private void requestFilter() {
+    if (sandbox.isExecuting()) {
+      Thread.startVirtualThread(() -> tryRunWhileStopped(() -> {}));
+    }
   }
 
   /** Seizes the threads of an executing task. It also follows each thaw. */
@@ -86,16 +96,22 @@ final class SignalWatchControl implements SignalCatcher {
     if (isEnabled() && sandbox.isExecuting()) {
       submitAction(
           tracees -> {
-            if (!freezer.isStopped() && tracees.getWatch().isEnabled()) {
+            if (!freezer.isStopped()
+                && tracees.getWatch().isEnabled()
+                && (hasFilter() || hooks.wasWatchedWithoutFilter())) {
               tracees.getWatch().seizeThreads(this::listThreads);
-              if (!hasFilter()) {
-                sandbox.recordLeak(
-                    new Disturbance(
-                        "a signal breakpoint has kept its own debuggers from attaching",
-                        /* affectsSuccess= */ false));
-              }
             }
           });
+    }
+  }
+
+  /** Must follow the exit. An earlier verdict would kill the task before it could crash. */
+  void recordUnfilteredWatch() {
+    if (hooks.wasWatchedWithoutFilter()) {
+      sandbox.recordLeak(
+          new Disturbance(
+              "a signal breakpoint may have kept its own debuggers from attaching",
+              /* affectsSuccess= */ true));
     }
   }
 
@@ -122,13 +138,17 @@ final class SignalWatchControl implements SignalCatcher {
 
   @Override
   public boolean tryLogWhileStopped(Supplier<String> reader) {
+    return tryRunWhileStopped(() -> log.appendNotice(reader.get()));
+  }
+
+  private boolean tryRunWhileStopped(Runnable action) {
     var wait = new StopWait();
     sandbox.stopForInspection(wait);
     try {
       boolean isStopped =
           wait.stopped.completeOnTimeout(false, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
       if (isStopped) {
-        log.appendNotice(reader.get());
+        action.run();
       }
       return isStopped;
     } finally {

@@ -40,6 +40,7 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   private volatile Optional<StoppedTask> stoppedTask = Optional.empty();
 
   private Optional<TraceeSet> tracees = Optional.empty();
+  private volatile boolean wasWatchedWithoutFilter;
 
   VirtualTimeHooks(
       VirtualTime time,
@@ -218,6 +219,7 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
     time.setSteppedProcesses(task.steppedPids());
     time.examineWaits(listProcesses(task));
     if (time.needsSuspension()
+        || isWatchedWithoutFilter(task)
         || task.tracees().listTracees().stream().anyMatch(Tracee::hasShortenedCall)) {
       suspendTimers(task);
     }
@@ -232,6 +234,18 @@ final class VirtualTimeHooks implements StopHooks, VirtualTime.Tracer {
   public void beforeRelease(StoppedTask task) {
     stoppedTask = Optional.empty();
     time.endStop(listProcesses(task), listUntracedThreadIds(task));
+    if (isWatchedWithoutFilter(task)) {
+      wasWatchedWithoutFilter = true;
+    }
+  }
+
+  /** Returns whether the watch can have refused a tracer of the task unnoticed. Thread-safe. */
+  boolean wasWatchedWithoutFilter() {
+    return wasWatchedWithoutFilter;
+  }
+
+  private boolean isWatchedWithoutFilter(StoppedTask task) {
+    return task.tracees().getWatch().isEnabled() && !time.hasFilter();
   }
 
   @Override

@@ -149,6 +149,29 @@ class SignalCatcherTest {
   }
 
   @Test
+  void yieldsToATracerOfATaskThatHasNeverBeenStopped() throws Exception {
+    TestTask task =
+        fixture.launchTask(
+            "mkfifo gate; exec 9<>gate; : >ready; read -r _ <&9; %s attach".formatted(program));
+    task.waitUntilFileExists("ready");
+    enableWatch(task);
+    Files.writeString(task.directory().resolve("gate"), "\n");
+
+    assertThat(task.waitForOutput()).isEqualTo("attached\n");
+    assertThat(task.sandbox().findDisturbance()).isEmpty();
+  }
+
+  @Test
+  void discardsTheSuccessOfATaskWhoseTracerCannotBeReported() throws Exception {
+    TestTask task = fixture.launchTask("exec %s filter".formatted(program));
+    task.waitUntilFileExists("ready");
+    enableWatch(task);
+
+    assertThat(task.waitForOutput()).isEqualTo("refused\n");
+    assertThat(task.sandbox().isDisturbed()).isTrue();
+  }
+
+  @Test
   void discardsATaskWhoseChildCannotBeTracedByItsParent() throws Exception {
     TestTask task = launchFilteredTask("%s traceme; true".formatted(program));
 
@@ -171,12 +194,16 @@ class SignalCatcherTest {
   private TestTask launchWatchedTask(String command) throws IOException {
     TestTask task = fixture.launchTask("until [ -e watched ]; do sleep 0.01; done; " + command);
     waitUntil(() -> !task.sandbox().listProcesses().isEmpty());
+    enableWatch(task);
+    return task;
+  }
+
+  private void enableWatch(TestTask task) throws IOException {
     getCatcher(task).enable(signals::add);
     int pid = task.sandbox().listProcesses().getFirst().pid();
     var table = new ProcessTable();
     waitUntil(() -> ThreadStatus.readStatus(table, pid, pid).getNumber("TracerPid") != 0);
     Files.createFile(task.directory().resolve("watched"));
-    return task;
   }
 
   /** The shell waits without a child, because a stop during a vfork cannot install the filter. */

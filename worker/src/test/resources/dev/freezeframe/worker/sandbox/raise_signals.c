@@ -1,11 +1,14 @@
-// Usage: raise_signals fault|overflow|abort|reraise|handle|ignore|suspend|attach|traceme
+// Usage: raise_signals fault|overflow|abort|reraise|handle|ignore|suspend|attach|filter|traceme
 #define _GNU_SOURCE
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -60,6 +63,20 @@ static void attach_to_child(void) {
   waitpid(child, NULL, 0);
 }
 
+// The worker injects no filter into a process that has one of its own.
+static void attach_under_own_filter(void) {
+  struct sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
+      prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow}) != 0) {
+    exit(1);
+  }
+  fclose(fopen("ready", "w"));
+  while (access("watched", F_OK) != 0) {
+    usleep(10000);
+  }
+  attach_to_child();
+}
+
 static int recurse(int depth) {
   volatile char buffer[1000] = {0};
   return depth < 0 ? 0 : recurse(depth + 1) + buffer[depth % 1000];
@@ -79,6 +96,8 @@ int main(int count, char **arguments) {
     suspend_child();
   } else if (strcmp(mode, "attach") == 0) {
     attach_to_child();
+  } else if (strcmp(mode, "filter") == 0) {
+    attach_under_own_filter();
   } else {
     if (strcmp(mode, "fault") != 0) {
       signal(SIGSEGV, strcmp(mode, "handle") == 0 ? exit_normally : raise_again);
