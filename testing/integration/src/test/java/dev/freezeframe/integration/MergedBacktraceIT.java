@@ -53,6 +53,9 @@ class MergedBacktraceIT {
 
     cluster.killNode(run.runJson("inspect", "odd").path("worker").asText());
 
+    assertThat(cluster.getCli().run("backtrace", run.id(), "odd").stderr())
+        .containsPattern(
+            "worker worker-\\d of task \"odd\" is unreachable|task \"odd\" is not assigned");
     assertThat(mergeStacks(run).stdout())
         .containsSubsequence("Not read:", "odd")
         .doesNotContain("hang_oddly");

@@ -31,6 +31,7 @@ import dev.freezeframe.protocol.WorkerState;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.DebugMethods;
 import dev.freezeframe.transport.rpc.RpcClient;
+import dev.freezeframe.transport.rpc.RpcErrorCode;
 import dev.freezeframe.transport.rpc.RpcException;
 import dev.freezeframe.transport.rpc.RpcStream;
 import java.io.IOException;
@@ -58,7 +59,22 @@ public final class DebugRoutes implements RouteGroup {
   private final RpcClient rpcClient;
 
   private record Target(
-      String task, AttemptId attempt, NodeAddress worker, boolean isReplaceable) {}
+      String task,
+      AttemptId attempt,
+      WorkerId workerId,
+      NodeAddress worker,
+      boolean isReplaceable) {
+    /** The transport's message names only an address and a system call. */
+    RpcException explainFailure(RpcException failure) {
+      return failure.getCode() == RpcErrorCode.UNAVAILABLE
+          ? new RpcException(
+              failure.getCode(),
+              "worker %s of task \"%s\" is unreachable at %s"
+                  .formatted(workerId.value(), task, worker),
+              failure)
+          : failure;
+    }
+  }
 
   public DebugRoutes(CoordinatorService coordinator, RpcClient rpcClient) {
     this.coordinator = coordinator;
@@ -75,13 +91,17 @@ public final class DebugRoutes implements RouteGroup {
 
   private void sendBacktrace(ApiExchange exchange) throws IOException, InterruptedException {
     Target target = findTarget(exchange);
-    AttemptStacks stacks =
-        rpcClient.call(
-            target.worker(),
-            DebugMethods.BACKTRACE,
-            target.attempt(),
-            DebugMethods.BACKTRACE_TIMEOUT);
-    exchange.sendJson(createBacktrace(target.task(), target.attempt(), stacks));
+    try {
+      AttemptStacks stacks =
+          rpcClient.call(
+              target.worker(),
+              DebugMethods.BACKTRACE,
+              target.attempt(),
+              DebugMethods.BACKTRACE_TIMEOUT);
+      exchange.sendJson(createBacktrace(target.task(), target.attempt(), stacks));
+    } catch (RpcException e) {
+      throw target.explainFailure(e);
+    }
   }
 
   private void sendMergedBacktrace(ApiExchange exchange) throws IOException, InterruptedException {
@@ -198,6 +218,8 @@ public final class DebugRoutes implements RouteGroup {
         // The request must not be read once the handler has returned.
         inputThread.join();
       }
+    } catch (RpcException e) {
+      throw target.explainFailure(e);
     }
   }
 
@@ -293,6 +315,7 @@ public final class DebugRoutes implements RouteGroup {
     return new Target(
         task,
         run.getCurrentAttempt(taskIndex),
+        workerId,
         NodeAddress.of(worker.getRegistration().getAddress()),
         state.getPhase() == TaskState.Phase.ASSIGNED && !state.getCurrent().getIsDebugged());
   }
