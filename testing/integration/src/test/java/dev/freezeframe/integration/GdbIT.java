@@ -128,6 +128,29 @@ class GdbIT {
     assertThat(fixture.finishRun()).isEqualTo("0");
   }
 
+  /** A gdb that the worker has to kill after a continuation discards the attempt. */
+  @Test
+  void aPauseEndsTheShellCommandsOfGdbAndKeepsTheAttempt() throws Exception {
+    Fixture fixture = startFrozenRun(cluster);
+    Process gdb =
+        fixture.startGdb(
+            "break run_iteration",
+            "continue",
+            "shell " + fixture.probe().createCommand("echo yes >$PROBE/shell; sleep 1000; true"),
+            "shell sleep 1000");
+    try {
+      fixture.probe().waitForLines("shell", 1);
+
+      fixture.run().pause();
+
+      waitUntil("the client has exited", () -> !gdb.isAlive());
+    } finally {
+      gdb.destroyForcibly();
+    }
+    assertThat(fixture.finishRun()).isEqualTo("0");
+    assertThat(fixture.probe().listStartedAttempts("loop")).containsExactly(1);
+  }
+
   @Test
   void theLossOfTheClientFreezesTheTaskAgainWithoutBreakpoints() throws Exception {
     Fixture fixture = startFrozenRun(cluster);
@@ -159,6 +182,34 @@ class GdbIT {
     fixture.run().waitUntilFrozen();
     assertThat(fixture.finishRun()).isEqualTo("0");
     assertThat(fixture.probe().listStartedAttempts("loop")).containsExactly(1, 2);
+  }
+
+  /** gdb makes the same call if it gets SIGTERM or Ctrl-C while it attaches. */
+  @Test
+  void anInterruptOfAStoppedProcessDoesNotOutlastTheSession() {
+    Fixture fixture = startFrozenRun(cluster);
+
+    fixture.runGdb("python import os", "python os.kill(gdb.selected_inferior().pid, 2)");
+
+    fixture.run().waitUntilFrozen();
+    assertThat(fixture.finishRun()).isEqualTo("0");
+    assertThat(fixture.probe().listStartedAttempts("loop")).containsExactly(1);
+  }
+
+  @Test
+  void anInterruptStopsAnExecutingProcess() {
+    Fixture fixture = startFrozenRun(cluster);
+
+    CommandResult result =
+        fixture.runGdb(
+            "python import os",
+            "python class Interrupter(gdb.Breakpoint):"
+                + " stop = lambda _: os.kill(gdb.selected_inferior().pid, 2)",
+            "python Interrupter('run_iteration')",
+            "continue");
+
+    assertThat(result.stdout()).contains("received signal SIGINT");
+    assertThat(fixture.finishRun()).isEqualTo("0");
   }
 
   @Test

@@ -67,6 +67,10 @@ public final class DebuggerStep {
     revoked.complete(true);
   }
 
+  public boolean isRevoked() {
+    return revoked.isDone();
+  }
+
   /** Ends the step. The debugger must have exited, and the worker have taken back its processes. */
   public void close() {
     revoke();

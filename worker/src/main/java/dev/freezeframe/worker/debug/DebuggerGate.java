@@ -4,6 +4,7 @@ import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.SeccompFilter;
 import dev.freezeframe.worker.linux.SeccompListener;
+import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.ThreadStatus;
 import dev.freezeframe.worker.sandbox.Sandbox;
 import dev.freezeframe.worker.sandbox.SandboxProcess;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +31,7 @@ import org.slf4j.LoggerFactory;
 final class DebuggerGate implements SystemCallHandler, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DebuggerGate.class);
 
-  private static final SeccompFilter FILTER =
-      new SeccompFilter(List.of(AttachmentCounter.RULE), /* reportsUnknownCalls= */ false);
+  private static final SeccompFilter.Rule INTERRUPT_RULE = Signal.INTERRUPT.createKillRule();
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -48,6 +49,7 @@ final class DebuggerGate implements SystemCallHandler, Closeable {
   private final ProcessTable table = new ProcessTable();
   private final Map<Integer, Permission> permissionByPid = new HashMap<>();
   private Optional<Closeable> permissionForAll = Optional.empty();
+  private Optional<BooleanSupplier> interruptRefusal = Optional.empty();
   private boolean closed;
 
   /** {@code unfilteredPids} are left to the command from its start if the filter is refused. */
@@ -57,22 +59,44 @@ final class DebuggerGate implements SystemCallHandler, Closeable {
     this.unfilteredPids = unfilteredPids;
   }
 
+  /**
+   * Refuses each SIGINT for an attached process while {@code condition} holds. Must precede the
+   * command's start.
+   */
+  void refuseInterruptsWhile(BooleanSupplier condition) {
+    interruptRefusal = Optional.of(condition);
+  }
+
   @Override
   public SeccompFilter getFilter() {
-    return FILTER;
+    return new SeccompFilter(
+        interruptRefusal.isPresent()
+            ? List.of(AttachmentCounter.RULE, INTERRUPT_RULE)
+            : List.of(AttachmentCounter.RULE),
+        /* reportsUnknownCalls= */ false);
   }
 
   @Override
   public void handleCalls(SeccompListener listener) {
     while (listener.receiveCall()) {
+      boolean isRefused = false;
       try {
-        permitAttachment((int) listener.getArgument(1), listener.getThreadId());
+        if (listener.getNumber() == INTERRUPT_RULE.number()) {
+          isRefused = refusesInterrupt((int) listener.getArgument(0));
+        } else {
+          permitAttachment((int) listener.getArgument(1), listener.getThreadId());
+        }
       } catch (IOException | UncheckedIOException e) {
         LOGGER.warn("Cannot leave a process of a task to a debugger", e);
       } finally {
-        listener.continueCall();
+        var _ = isRefused ? listener.refuseCall() : listener.continueCall();
       }
     }
+  }
+
+  private synchronized boolean refusesInterrupt(int targetId) {
+    return interruptRefusal.orElseThrow().getAsBoolean()
+        && permissionByPid.keySet().stream().anyMatch(pid -> hasThread(pid, targetId));
   }
 
   /** Without the filter a debugger can attach at any time, to any process. */

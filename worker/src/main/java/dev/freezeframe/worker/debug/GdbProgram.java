@@ -50,6 +50,7 @@ final class GdbProgram implements SessionProgram {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration DESCENDANT_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final Sandbox sandbox;
   private final DebuggerStep step;
@@ -76,6 +77,9 @@ final class GdbProgram implements SessionProgram {
             sandbox,
             pidFilter -> sandbox.permitSteppingDebugger(pidFilter, () -> isStopped),
             /* unfilteredPids= */ pid -> pid == process.pid());
+    // gdb forwards Ctrl-C, and its own SIGTERM, as a SIGINT. It intercepts that only if the process
+    // executes before the detachment. Otherwise the signal would end the task at the resume.
+    gate.refuseInterruptsWhile(() -> isStopped || step.isRevoked());
   }
 
   /** Throws unless {@code sandbox} has a gdb that can run the script. */
@@ -141,7 +145,14 @@ final class GdbProgram implements SessionProgram {
   }
 
   private static void terminateCommand(AttachedCommand command) {
-    Thread.startVirtualThread(command::terminate);
+    Thread.startVirtualThread(
+        () -> {
+          command.terminate();
+          // gdb acts on SIGTERM only after the child of its shell, pipe or make command has exited.
+          while (command.tryKillDescendants()) {
+            LockSupport.parkNanos(DESCENDANT_POLL_INTERVAL.toNanos());
+          }
+        });
     CompletableFuture.delayedExecutor(EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .execute(command::kill);
   }

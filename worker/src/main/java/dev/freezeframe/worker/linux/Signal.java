@@ -1,10 +1,13 @@
 package dev.freezeframe.worker.linux;
 
+import java.util.List;
+
 /**
  * The signals that the worker sends. Sending reports no error: the target may exit at any moment,
  * so callers confirm the effect instead.
  */
 public enum Signal {
+  INTERRUPT(2),
   KILL(9),
   PIPE(13),
   TERMINATE(15),
@@ -23,6 +26,11 @@ public enum Signal {
 
   public int getNumber() {
     return number;
+  }
+
+  /** Selects the calls of {@code kill} that send this signal. */
+  public SeccompFilter.Rule createKillRule() {
+    return new SeccompFilter.Rule(SystemCall.KILL.getNumber(), 1, List.of(number));
   }
 
   /** Signals the process behind a pidfd or a procfs directory, which is safe from PID reuse. */

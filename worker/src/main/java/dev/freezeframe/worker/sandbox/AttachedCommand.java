@@ -3,6 +3,7 @@ package dev.freezeframe.worker.sandbox;
 import dev.freezeframe.worker.linux.ChildProcess;
 import dev.freezeframe.worker.linux.ProcessTable;
 import dev.freezeframe.worker.linux.ProcessTags;
+import dev.freezeframe.worker.linux.Signal;
 import dev.freezeframe.worker.linux.ThreadStatus;
 import dev.freezeframe.worker.linux.WaitStatus;
 import java.io.Closeable;
@@ -46,7 +47,7 @@ public final class AttachedCommand implements Closeable {
 
   /**
    * Makes {@link #waitForExit} return. Other threads may call only this, {@link #terminate}, {@link
-   * #mayHaveBeenKilled} and {@link #isClosed}.
+   * #tryKillDescendants}, {@link #mayHaveBeenKilled} and {@link #isClosed}.
    */
   public void kill() {
     processes.listProcesses().forEach(ChildProcess::kill);
@@ -55,6 +56,15 @@ public final class AttachedCommand implements Closeable {
   /** Asks the command to exit. */
   public void terminate() {
     processes.main().terminate();
+  }
+
+  /** Returns false if the command has been closed, after which its PID can be reused. */
+  public synchronized boolean tryKillDescendants() {
+    if (!closed) {
+      var table = new ProcessTable();
+      table.listTrees(table.listChildren(getPid())).forEach(Signal.KILL::sendToPid);
+    }
+    return !closed;
   }
 
   /** Returns whether the command has ended, and is not known to have exited by itself. */
@@ -74,10 +84,12 @@ public final class AttachedCommand implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (closed) {
-      return;
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      closed = true;
     }
-    closed = true;
     kill();
     for (ChildProcess process : processes.listProcesses()) {
       statuses.add(process.reap());
