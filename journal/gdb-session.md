@@ -47,4 +47,23 @@ other commands during a session. No heartbeat fell into a reported freeze, and n
 | By reading: a client that stopped reading kept the step open, so no pause was acknowledged. | The step ends before the last output is sent. |
 | By reading: Ctrl-C inside the script left an answer unread, so that gdb no longer waited for the worker. | Events have sequence numbers. |
 
-A gdb that ignores SIGTERM, as it does in `shell`, delays a pause by the 10 s after which it is killed.
+## Ending gdb
+
+gdb acts on SIGTERM only after its `shell` command has ended. That delayed a pause by the 10 s after which gdb is killed, and the kill discarded the attempt. The worker now kills gdb's
+descendants until gdb has exited. A gdb that blocks in the user's own Python code still takes the 10 s.
+
+The fault checker found a task that died of SIGINT at its resume, once in ten sessions that had lost their leader. Killing the client at 30 different moments did not reproduce it.
+The likely cause is that SIGTERM also sets gdb's flag for Ctrl-C, which gdb forwards to its process with `kill`. If gdb detaches before the process executes, that signal stays pending.
+
+| Option | Outcome |
+| --- | --- |
+| SIGHUP instead of SIGTERM | Not built. It interrupts no long command, and a user's Ctrl-C during the attachment would remain. |
+| Discard the attempt if SIGINT is pending afterwards | Not built. A process that executes at the detachment has received it by then. |
+| The session's filter refuses that `kill` while the task is stopped or the session is ending | Chosen. A worker whose kernel refuses the filter lacks this protection. |
+
+## Two outside cases that project tests replace
+
+| Case | Why it fails | Replacement |
+| --- | --- | --- |
+| `gdb-cannot-step-frozen-task` | It runs gdb through `exec`, and got 7 of 20 hits. The run is still paused then, so the worker must stop a process that executes. Stepping needs the epoch that `freezeframe gdb` commits. With that command, the case gets 20 hits. | `GdbIT#stepsOneTaskWhoseClocksStandStillAtEachStop` requires 20 of 20 hits instead of 17, no SIGSTOP, stopped clocks and a frozen bystander. |
+| `cgroup-exec-gdb-leaves-task-stopped` | It takes a `TracerPid` of 0 for the end of gdb. The worker now traces a frozen task itself, and takes the process back when gdb detaches. The case passes if it waits for a tracer other than gdb. | `DebugTest#workerHoldsAProcessAgainOnceItsDebuggerHasDetached` and `#thawContinuesProcessWhoseDebuggerWasKilled` run gdb through `exec`, with and without a cgroup. They require that the task executes after the thaw, and also that gdb returns its stacks. |

@@ -46,7 +46,18 @@ A model tester ran 16 programs under `--if false`, and googletest with pauses, a
 `FreezerTest` with the watch enabled only looked hung: a test waits for the state `T`, and a traced process that has stopped itself shows `t`.
 
 Still open, by reading and from that run's slow tests of untagged orphans: without namespaces, a watched orphan that has overwritten its `RLIMIT_LOCKS` probably keeps a freeze partial, because
-another thread of the worker stops such orphans and cannot seize it. A task without a filter, which was executing when the breakpoint was set, keeps a success that its own refused tracer has changed.
+another thread of the worker stops such orphans and cannot seize it.
+
+## A breakpoint that is set on a running task
+
+Such a task had no filter, so the worker did not see that it refused the task's own tracer. Only a failure was voided, and a program that ignores the refusal kept its changed success.
+
+| Option | Outcome |
+| --- | --- |
+| Void every result | Alone, it would rerun every running task that a new breakpoint matches. |
+| Watch only from the task's next pause on | Not built. The breakpoint would miss the crash of a long test that is already running. |
+| A brief stop that installs the filter | Chosen. Any thaw of a watched task now installs it, however short the stop was. |
+| Where that fails, as under a task's own filter, do not watch | Not built. No signal breakpoint would work before Linux 5.19. The task is watched, and any result is voided at its exit, since an earlier verdict would kill it before its crash. |
 
 ## Cost
 
@@ -58,4 +69,24 @@ Milliseconds inside the task, alternating, on 8 vCPUs of a machine with a load o
 | 30 small compiles | 1,038, 626, 587 | 1,180, 942, 918 |
 | `find -newer` in `/usr` | 1,471, 255, 255 | 328, 6,525, 266; the outlier was not examined |
 
-That, and the reruns of tasks with their own tracers, is why a crash leaves no stack by default.
+## A stack without a breakpoint
+
+**This is not built.** A task that never crashes must pay nearly nothing, its behavior and exit status must not change, and `core_pattern` is the host's. No mechanism that was found meets all three.
+
+| Mechanism | What stands in the way |
+| --- | --- |
+| The watch, for every task | The cost above, and the reruns of tasks with their own tracers. |
+| A higher `RLIMIT_CORE` | Even with a limit of one page, the wait status changed from `0xb` to `0x8b`, the shell added "(core dumped)" to its message, and a file `core` appeared in the working directory, where a Ninja edge would publish it. With a piped pattern the worker gets nothing. |
+| A preloaded handler | With an empty library in `LD_PRELOAD`, a program built with `-fsanitize=address` exited with 1 before `main`. Static programs miss it. |
+| Executing the command again under the watch | It repeats side effects, and misses the intermittent crashes, which need a stack most. |
+| A filter that reports `tgkill` | It sees `abort`, but no fault. |
+| A perf event on `signal:signal_deliver` that tasks inherit, which samples the registers and the stack | A probe in C got the 32 KiB sample of a segmentation fault without any tracer. But the kernel maps the ring of an inherited event only per CPU, so each fork copies one event for each CPU (below). As `nobody`, with `perf_event_paranoid` 2, the event was refused, and with `exclude_kernel` it gave no sample. |
+| The same event for the worker's cgroup | Not tried. A fork would copy nothing, so it is the next step for workers that are root. It needs `CAP_PERFMON`, which the systemd unit does not grant, and the worker would have to follow all `mmap` records and write a core file for gdb. |
+
+| Inherited events | CPU time of `vfork` and `exec`, µs | Of a new thread, µs |
+| --- | --- | --- |
+| 0 | 623, 629, 633 | 26, 14, 36 |
+| 8 | 787, 793, 881 | 182, 177, 190 |
+| 32 | 1,092, 1,084, 1,274 | 583, 555, 571 |
+
+These alternated on 8 vCPUs, at a load of about 80. So a stack needs `break --at signal`, with `--if false` if the run should not freeze.
