@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -31,9 +32,11 @@ import java.util.stream.Stream;
  * children before their parents cannot miss it.
  */
 final class ProcessTree {
+  private static final ThreadLocal<ProcessTreeReader> READER =
+      ThreadLocal.withInitial(ProcessTreeReader::new);
+
   private final TaskFreezer.RootSource rootSource;
   private final TraceeSet tracees;
-  private final ProcessTreeReader reader;
   private final StopHooks hooks;
   private final IntPredicate isLeftToDebugger;
 
@@ -47,12 +50,10 @@ final class ProcessTree {
   ProcessTree(
       TaskFreezer.RootSource rootSource,
       TraceeSet tracees,
-      ProcessTreeReader reader,
       StopHooks hooks,
       IntPredicate isLeftToDebugger) {
     this.rootSource = rootSource;
     this.tracees = tracees;
-    this.reader = reader;
     this.hooks = hooks;
     this.isLeftToDebugger = isLeftToDebugger;
   }
@@ -104,7 +105,7 @@ final class ProcessTree {
     TaskThread id = thread.id;
     // A seize waits for an exec, which can wait for a disk.
     thread.inExec =
-        thread.mayBeInExec && id.threadId() == id.pid() && reader.isSleepingInExec(id.pid());
+        thread.mayBeInExec && id.threadId() == id.pid() && READER.get().isSleepingInExec(id.pid());
     thread.mayBeInExec = true;
     thread.tracee = thread.inExec ? tracees.findTracee(id.threadId()) : tracees.seizeThread(id);
     thread.childless = false;
@@ -131,27 +132,32 @@ final class ProcessTree {
         updateThreads(newProcesses.pop());
       } else {
         process.childrenListed = true;
-        addProcesses(reader.listChildren(process.pid, process.pid), Optional.of(process));
+        addProcesses(READER.get().listChildren(process.pid, process.pid), Optional.of(process));
       }
     }
   }
 
   /** Returns those of {@code threadIds} that were unknown. */
-  private List<TrackedThread> addThreads(TrackedProcess process, List<Integer> threadIds) {
+  private List<TrackedThread> addThreads(TrackedProcess process, List<Integer> threadIds)
+      throws IOException {
     List<TrackedThread> threads = new ArrayList<>();
     for (int threadId : threadIds) {
       if (!process.threadsById.containsKey(threadId)) {
         TrackedThread thread = process.addThread(threadId);
         thread.tracee = tracees.findTracee(threadId);
-        thread.mayBeInExec = hooks.beforeInterrupt(thread.id);
         threads.add(thread);
         changed = true;
       }
     }
+    List<Boolean> samples =
+        ParallelReads.readItems(threads, thread -> hooks.beforeInterrupt(thread.id));
+    for (int index = 0; index < threads.size(); index++) {
+      threads.get(index).mayBeInExec = samples.get(index);
+    }
     return threads;
   }
 
-  private void seizeThreads(TrackedProcess process, List<Integer> threadIds) {
+  private void seizeThreads(TrackedProcess process, List<Integer> threadIds) throws IOException {
     List<TrackedThread> threads = addThreads(process, threadIds);
     if (!isLeftToDebugger.test(process.pid)) {
       threads.reversed().forEach(this::trySeize);
@@ -171,13 +177,20 @@ final class ProcessTree {
     // An exiting thread passes its children to another, which must therefore be read after it.
     for (TrackedThread thread : process.getThreads()) {
       if (!thread.isHeld() && process.threadsById.size() > 1) {
-        addProcesses(reader.listChildren(process.pid, thread.id.threadId()), Optional.of(process));
+        addProcesses(
+            READER.get().listChildren(process.pid, thread.id.threadId()), Optional.of(process));
       }
     }
+    List<TrackedThread> threads = new ArrayList<>(process.getThreads());
+    threads.removeIf(thread -> thread.childless);
+    Iterator<List<Integer>> childLists =
+        ParallelReads.readItems(
+                threads, thread -> READER.get().listChildren(process.pid, thread.id.threadId()))
+            .iterator();
     boolean mayInheritOrphans = true;
     for (TrackedThread thread : process.getThreads()) {
       if (!thread.childless) {
-        List<Integer> children = reader.listChildren(process.pid, thread.id.threadId());
+        List<Integer> children = childLists.next();
         addProcesses(children, Optional.of(process));
         boolean isFinal = thread.isHeld() && children.isEmpty();
         settled &= isFinal;
@@ -191,7 +204,7 @@ final class ProcessTree {
 
   /** Returns whether the known threads were all that {@code process} has. */
   private boolean updateThreads(TrackedProcess process) throws IOException {
-    int threadCount = reader.countThreads(process.pid);
+    int threadCount = READER.get().countThreads(process.pid);
     if (threadCount > 0
         && threadCount == process.threadsById.size()
         && (threadCount == 1 || process.getThreads().stream().allMatch(TrackedThread::isHeld))) {
@@ -215,7 +228,7 @@ final class ProcessTree {
    */
   private List<Integer> listThreadIds(int pid) throws IOException {
     List<Integer> threadIds = ProcessTable.listThreadIds(pid);
-    if (threadIds.isEmpty() && reader.countThreads(pid) > 0) {
+    if (threadIds.isEmpty() && READER.get().countThreads(pid) > 0) {
       throw new IOException("cannot list the threads of PID " + pid);
     }
     return threadIds.isEmpty()

@@ -4,7 +4,6 @@ import dev.freezeframe.worker.freezer.Debuggers.Access;
 import dev.freezeframe.worker.freezer.Debuggers.Debugger;
 import dev.freezeframe.worker.linux.AttachmentCounter;
 import dev.freezeframe.worker.linux.ProcessTable;
-import dev.freezeframe.worker.linux.ProcessTreeReader;
 import dev.freezeframe.worker.tracer.StopHooks;
 import dev.freezeframe.worker.tracer.StoppedTask;
 import dev.freezeframe.worker.tracer.TaskThread;
@@ -75,7 +74,6 @@ public final class TaskFreezer implements Closeable {
   /** Only the tracer thread uses these. */
   private final ProcessTable table = new ProcessTable();
 
-  private final ProcessTreeReader reader = new ProcessTreeReader();
   private final Debuggers debuggers = new Debuggers();
 
   /** Present from a request for a stop until the preparation of its thaw. */
@@ -141,7 +139,7 @@ public final class TaskFreezer implements Closeable {
   private Stop createStop() {
     var tree =
         new ProcessTree(
-            rootSource, tracees, reader, hooks, pid -> debuggers.findAccess(pid) != Access.NONE);
+            rootSource, tracees, hooks, pid -> debuggers.findAccess(pid) != Access.NONE);
     var fallback = new FallbackStop(tree, table, cgroup);
     return new Stop(tracees, tree, table, fallback, debuggers, hooks);
   }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Makes the waits that a stop has interrupted end at their virtual deadlines, and hides {@code
@@ -48,7 +49,7 @@ final class InterruptedWaits {
 
   private final VirtualClock clock;
   private final WaitDeadlines deadlines;
-  private final Map<Integer, SleepSample> samples = new HashMap<>();
+  private final Map<Integer, SleepSample> samples = new ConcurrentHashMap<>();
   private final Map<Integer, Plan> plans = new HashMap<>();
   private final Map<Integer, TaggedWait> taggedWaits = new HashMap<>();
   private int lastTag;
@@ -65,6 +66,7 @@ final class InterruptedWaits {
         .withResult(ERESTARTNOHAND);
   }
 
+  /** Calls for different threads can be concurrent. */
   void sampleThread(int threadId, Optional<CallLine> line) throws IOException {
     if (!plans.containsKey(threadId)) {
       samples.remove(threadId);

@@ -159,7 +159,10 @@ public final class VirtualTime {
     parts.ifPresent(found -> found.calls().setStopping(true));
   }
 
-  /** Must precede the thread's interrupt. Returns whether the thread may sleep in an exec. */
+  /**
+   * Must precede the thread's interrupt. Returns whether the thread may sleep in an exec. Calls for
+   * different threads can be concurrent.
+   */
   public boolean sampleThread(int threadId) {
     if (parts.isEmpty()) {
       return true;

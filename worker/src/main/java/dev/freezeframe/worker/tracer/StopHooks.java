@@ -3,9 +3,9 @@ package dev.freezeframe.worker.tracer;
 import java.util.List;
 
 /**
- * The points at which other code takes part in the stops of one task. All methods run on its {@link
- * TracerThread}. None may let the task execute between {@link #afterStop} and {@link
- * #beforeRelease}.
+ * The points at which other code takes part in the stops of one task. Unless stated otherwise, all
+ * methods run on its {@link TracerThread}. None may let the task execute between {@link #afterStop}
+ * and {@link #beforeRelease}.
  */
 public interface StopHooks {
   StopHooks NONE = new StopHooks() {};
@@ -15,7 +15,8 @@ public interface StopHooks {
 
   /**
    * {@code thread} is about to be seized. The confirmation of the stop waits for this. Returns
-   * false if the thread has been found not to sleep in an exec.
+   * false if the thread has been found not to sleep in an exec. The calls for different threads can
+   * be concurrent, on other threads than the tracer, which waits for them.
    */
   default boolean beforeInterrupt(TaskThread thread) {
     return true;

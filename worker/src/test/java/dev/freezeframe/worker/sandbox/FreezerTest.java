@@ -99,6 +99,18 @@ class FreezerTest {
     }
   }
 
+  /** The {@code children} files of so many threads are read in parallel. */
+  @Test
+  void stopsChildOfTheLastOfManyThreads() throws Exception {
+    assertStopsHold(
+        """
+        export LOOP='%s'; python3 -c 'import os, threading, time
+        for _ in range(400): threading.Thread(target=time.sleep, args=[600]).start()
+        threading.Thread(target=os.system, args=[os.environ["LOOP"]]).start()'
+        """
+            .formatted(HEARTBEAT_LOOP));
+  }
+
   @Test
   void stopsForkStorm() throws Exception {
     assertStopsHold("for i in 1 2 3; do while :; do (echo >>heartbeat &); done & done; wait");
