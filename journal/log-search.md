@@ -22,3 +22,16 @@ The times include the client's start, which was 0.56 s for `status`.
 A pattern without a literal prefix runs RE2/J's automaton on every byte, with one thread per worker. That is the limit on few workers. Not measured: many machines, and large logs.
 
 Measured again with start-up caches, three times each, at a load of 200: 0.62 to 0.77 s for the first pattern, 1.85 to 2.14 s for the alternation, 0.93 to 1.00 s for `part`, and 1.41 to 2.22 s for `[0-9]+ errors?`.
+
+## Four threads per worker
+
+A worker now searches four consecutive slices of a request at once. Three alternations on one data set of 30,000 logs, each on a restarted cluster with 4 workers on 8 shared vCPUs, at a load of 70 to 125:
+
+| Seconds | One thread | Four threads |
+| --- | --- | --- |
+| The alternation, as the cluster's first search | 5.22, 2.82, 2.59 | 2.28, 2.34, 1.58 |
+| The same again | 2.44, 1.66, 1.65 | 1.31, 1.95, 1.14 |
+| `[0-9]+ errors?`, the second time | 1.87, 1.40, 1.35 | 1.21, 2.61, 0.90 |
+| A literal prefix, the second time | 1.02, 0.61, 0.55 | 0.52, 1.18, 0.40 |
+
+RE2/J has no DFA, and does not expose its syntax tree, from which a required substring could be taken. Filtering with `java.util.regex` was rejected, because the dialects differ and a match could be missed.

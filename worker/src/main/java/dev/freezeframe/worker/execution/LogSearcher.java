@@ -3,6 +3,7 @@ package dev.freezeframe.worker.execution;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.ParallelTasks;
 import dev.freezeframe.condition.LogPattern;
 import dev.freezeframe.protocol.LogSearchReply;
 import dev.freezeframe.protocol.LogSearchRequest;
@@ -10,9 +11,11 @@ import dev.freezeframe.protocol.TaskLogPage;
 import dev.freezeframe.protocol.TaskLogRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.Gatherers;
 
-/** Finds the matching lines of one request's logs. Not thread-safe. */
+/** Finds the matching lines of logs. An instance searches one slice of a request. */
 final class LogSearcher {
   interface PageReader {
     TaskLogPage readPage(TaskLogRequest request) throws IOException;
@@ -23,20 +26,49 @@ final class LogSearcher {
 
   static final int MAX_EXCERPT_LENGTH = 1000;
 
+  /** RE2/J is slow without a literal prefix. Half of the worker's carriers stay free. */
+  private static final int MAX_THREAD_COUNT = 4;
+
   private final PageReader reader;
   private final LogSearchRequest request;
   private final LogPattern pattern;
+  private final LogSearchReply.Builder reply = LogSearchReply.newBuilder();
   private int remainingLineCount;
 
-  LogSearcher(PageReader reader, LogSearchRequest request) {
+  private LogSearcher(PageReader reader, LogSearchRequest request) {
     this.reader = reader;
     this.request = request;
     this.pattern = new LogPattern(request.getPattern());
     this.remainingLineCount = request.getMaxLineCount();
   }
 
-  LogSearchReply searchLogs() {
-    LogSearchReply.Builder reply = LogSearchReply.newBuilder();
+  /** Searches consecutive slices of the logs concurrently. The first logs get the lines. */
+  static LogSearchReply searchLogs(PageReader reader, LogSearchRequest request)
+      throws InterruptedException {
+    int sliceSize = Math.max(1, Math.ceilDiv(request.getLogsCount(), MAX_THREAD_COUNT));
+    List<LogSearcher> searchers =
+        request.getLogsList().stream()
+            .gather(Gatherers.windowFixed(sliceSize))
+            .map(logs -> request.toBuilder().clearLogs().addAllLogs(logs).build())
+            .map(slice -> new LogSearcher(reader, slice))
+            .toList();
+    ParallelTasks.runAll(searchers, MAX_THREAD_COUNT, LogSearcher::searchSlice);
+    LogSearchReply.Builder merged = LogSearchReply.newBuilder();
+    int freeLineCount = request.getMaxLineCount();
+    for (LogSearcher searcher : searchers) {
+      for (LogSearchReply.Result result : searcher.reply.getResultsList()) {
+        int lineCount = Math.min(freeLineCount, result.getLinesCount());
+        freeLineCount -= lineCount;
+        merged.addResults(
+            result.toBuilder()
+                .clearLines()
+                .addAllLines(result.getLinesList().subList(0, lineCount)));
+      }
+    }
+    return merged.build();
+  }
+
+  private void searchSlice() {
     for (TaskLogRequest log : request.getLogsList()) {
       LogSearchReply.Result.Builder result = reply.addResultsBuilder();
       try {
@@ -46,7 +78,6 @@ final class LogSearcher {
         result.clear().setError(String.valueOf(e.getMessage()));
       }
     }
-    return reply.build();
   }
 
   /** Stops at the size that the log had at first, since its task may keep writing. */

@@ -101,7 +101,7 @@ public final class WorkerStorage implements SavedLogFetcher, BackupHost, Closeab
     StorageServer.registerHandler(
         server,
         StorageMethods.SEARCH_LOGS,
-        (request, _) -> new LogSearcher(logs::readPage, request).searchLogs());
+        (request, _) -> LogSearcher.searchLogs(logs::readPage, request));
     StorageServer.registerHandler(
         server, StorageMethods.DESCRIBE_LOG, (attempt, _) -> logs.describeArchive(attempt));
     StorageServer.registerHandler(
