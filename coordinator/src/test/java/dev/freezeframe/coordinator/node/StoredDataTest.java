@@ -22,6 +22,7 @@ import dev.freezeframe.protocol.Digest;
 import dev.freezeframe.protocol.EpochEvent;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.RunHeader;
+import dev.freezeframe.protocol.RunPriority;
 import dev.freezeframe.protocol.SavedBundle;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.WorkerId;
@@ -55,6 +56,9 @@ class StoredDataTest {
 
   private static final ClusterConfig CLUSTER =
       new ClusterConfig("stored-data", List.of(REPLICA), ClusterTimeouts.DEFAULT);
+  private static final Set<String> ARCHIVES_BEFORE_REPLAYS =
+      Set.of("81491b7.tar.gz", "897d5b6f.tar.gz", "817b4cac.tar.gz");
+  private static final int RECEIVER_TASK = 1;
   private static final int LINK_TASK = 1;
   private static final int REPORT_TASK = 2;
 
@@ -77,13 +81,21 @@ class StoredDataTest {
 
     List<RunView> runs = readRuns();
 
-    // The first four are in the snapshot, and the others only in the log.
-    assertThat(runs).hasSize(9);
+    // Half of the runs of each workflow are in the snapshot, and the others only in the log.
+    List<RunView> workflowRuns = selectRuns(runs, "stored");
+    List<RunView> replayRuns = selectRuns(runs, "replay");
+    List<RunView> openRuns = selectRuns(runs, "open");
+    boolean hasReplays = !ARCHIVES_BEFORE_REPLAYS.contains(archive.getFileName().toString());
+    assertThat(runs).hasSize(hasReplays ? 17 : 9);
     BlobStore store = BlobStore.open(directory.resolve("worker-1/data/blobs"), Long.MAX_VALUE);
     try (var pins = new PinnedBundles(store, Incarnation.getDefaultInstance(), () -> {})) {
-      for (int index : List.of(0, 4)) {
-        checkSucceededRun(runs.get(index), store);
-        checkFrozenRun(runs.get(index + 1));
+      for (int index : List.of(0, 2)) {
+        checkSucceededRun(workflowRuns.get(index), store);
+        checkFrozenRun(workflowRuns.get(index + 1));
+        if (hasReplays) {
+          checkReplays(replayRuns.get(index), replayRuns.get(index + 1));
+          checkOpenRuns(openRuns.get(index), openRuns.get(index + 1));
+        }
       }
       for (RunView run : runs) {
         checkNoUnknownFields(List.of(run.header(), run.tasks(), run.history()));
@@ -146,6 +158,29 @@ class StoredDataTest {
         .extracting(TaskState::getPhase)
         .containsExactly(
             TaskState.Phase.SUCCEEDED, TaskState.Phase.ASSIGNED, TaskState.Phase.PENDING);
+  }
+
+  private static List<RunView> selectRuns(List<RunView> runs, String workflowName) {
+    return runs.stream()
+        .filter(run -> run.graph().getPlan().getSettings().getName().equals(workflowName))
+        .toList();
+  }
+
+  private static void checkReplays(RunView succeeded, RunView frozen) {
+    assertThat(succeeded.header().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
+    assertThat(succeeded.tasks())
+        .extracting(task -> task.getCurrent().getNumber())
+        .containsExactly(2, 1);
+    assertThat(frozen.header().getPriority()).isEqualTo(RunPriority.RUN_PRIORITY_HIGH);
+    assertThat(frozen.header().getCoOwnersList()).containsExactly("before-snapshot");
+    assertThat(frozen.tasks().get(RECEIVER_TASK).getCurrent().getAwaitedReplaysList()).hasSize(1);
+  }
+
+  private static void checkOpenRuns(RunView closed, RunView open) {
+    assertThat(closed.header().getState()).isEqualTo(RunHeader.State.SUCCEEDED);
+    assertThat(closed.header().getIsOpen()).isFalse();
+    assertThat(open.header().getIsOpen()).isTrue();
+    assertThat(open.graph().getTaskName(0)).isEqualTo("appended");
   }
 
   private static void checkBundles(RunView run, BlobStore store, PinnedBundles pins)

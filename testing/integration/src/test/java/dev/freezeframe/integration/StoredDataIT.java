@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.client.OpenRunClient;
 import dev.freezeframe.files.LocalFiles;
 import dev.freezeframe.fixture.CommandRunner;
 import dev.freezeframe.fixture.TestCluster;
@@ -48,11 +49,15 @@ class StoredDataIT {
       storedStates.add(state);
       switch (firstTask) {
         case "compile" -> continueWorkflow(run, state.equals("frozen"));
+        case "sender" -> continueReplay(run, state.equals("frozen"));
+        case "appended" -> continueOpenRun(run, state.equals("frozen"));
         case "broken" -> assertThat(state).isEqualTo("failed");
         default -> continueBuild(run, state.equals("frozen"));
       }
     }
-    assertThat(storedStates).hasSize(9).filteredOn("frozen"::equals).hasSize(4);
+    // Each run but the failed one belongs to a pair of a succeeded and a frozen run.
+    assertThat(storedStates).hasSizeGreaterThanOrEqualTo(9);
+    assertThat(storedStates).filteredOn("frozen"::equals).hasSize(storedStates.size() / 2);
   }
 
   private void replaceData(Path archive) throws IOException {
@@ -103,6 +108,23 @@ class StoredDataIT {
     }
     run.waitUntilSucceeded();
     assertThat(readLog(run, "count")).isEqualTo("600\n");
+  }
+
+  private static void continueReplay(TestRun run, boolean isFrozen) {
+    if (isFrozen) {
+      run.resumeThroughApi();
+      run.waitUntilSucceeded();
+    }
+    assertThat(readLog(run, "receiver")).isEqualTo("first\nsecond\n");
+  }
+
+  private static void continueOpenRun(TestRun run, boolean isFrozen) {
+    if (isFrozen) {
+      run.resumeThroughApi();
+      new OpenRunClient(run.cluster().getClient().getConnection()).closeRun(run.id(), 1);
+      run.waitUntilSucceeded();
+    }
+    assertThat(readLog(run, "appended")).isEqualTo("grown\n");
   }
 
   private static String readLog(TestRun run, String task) {
