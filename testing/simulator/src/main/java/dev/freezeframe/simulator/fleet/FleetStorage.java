@@ -47,6 +47,10 @@ final class FleetStorage {
         (_, _) -> PinInventory.newBuilder().setIncarnation(incarnation).build());
     StorageServer.registerHandler(
         transport.getRpcServer(),
+        StorageMethods.DESCRIBE_LOG,
+        (_, _) -> SavedBundle.getDefaultInstance());
+    StorageServer.registerHandler(
+        transport.getRpcServer(),
         StorageMethods.CHECK_PINS,
         (request, _) -> {
           PinInventory.Builder inventory = PinInventory.newBuilder().setIncarnation(incarnation);
