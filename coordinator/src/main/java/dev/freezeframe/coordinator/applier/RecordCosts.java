@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.Termination;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,6 +31,16 @@ public final class RecordCosts {
       case OUTPUTS_CONFIRMED_SUPERSESSION_COUNT -> isFullScanExpensive(graph, maxTaskCount);
       default -> false;
     };
+  }
+
+  /**
+   * Returns whether {@code record} may end a run that has more than {@code maxTaskCount} live
+   * attempts, and reads none of them afterwards.
+   */
+  public static boolean mayEndRunInSteps(Run run, LogRecord record, int maxTaskCount) {
+    Termination.Cause cause = record.getAttemptFinished().getResult().getTermination().getCause();
+    return (record.hasRunCancelled() || cause != Termination.Cause.SUCCESS)
+        && run.getLiveAttemptCount() > maxTaskCount;
   }
 
   /** See {@link #isExpensive(Run, LogRecord, int)}. */

@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /** Applies the records that create, end and delete runs, and those that move their bundles. */
@@ -39,8 +40,10 @@ public final class RunManager {
   private static final int MAX_TASKS_IN_UNFINISHED_RUNS = 3_000_000;
 
   private final ClusterState cluster;
+  private final Executor runEndSteps;
 
-  public RunManager(ClusterState cluster) {
+  RunManager(ClusterState cluster, Executor runEndSteps) {
+    this.runEndSteps = runEndSteps;
     this.cluster = cluster;
   }
 
@@ -275,7 +278,7 @@ public final class RunManager {
     }
     run.changeState(
         run.hasFailures() ? RunHeader.State.FAILED : RunHeader.State.SUCCEEDED, timeMs, reason);
-    Supersession.supersedeLiveAttempts(run, cluster);
+    Supersession.supersedeLiveAttempts(run, cluster, runEndSteps);
   }
 
   public void applyCancelled(Run run, RunCancelled cancelled, long timeMs) {
@@ -303,7 +306,7 @@ public final class RunManager {
               .setKind(EpochEvent.Kind.CANCEL)
               .setUser(cancelled.getUser())
               .setTimeMs(timeMs));
-      Supersession.supersedeLiveAttempts(run, cluster);
+      Supersession.supersedeLiveAttempts(run, cluster, runEndSteps);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RecordPart;
+import java.util.concurrent.Executor;
 
 /** Routes each committed record to the manager of its subject. Every replica runs it. */
 public final class StateMachine {
@@ -21,10 +22,19 @@ public final class StateMachine {
   private final GrowthManager growth;
 
   public StateMachine(ClusterState cluster) {
+    this(cluster, Runnable::run);
+  }
+
+  /**
+   * {@code runEndSteps} gets the supersession of each live attempt of a run that ends. If {@link
+   * RecordCosts#mayEndRunInSteps} holds, it may execute them after the record, but before any other
+   * access to that run or change of a worker.
+   */
+  public StateMachine(ClusterState cluster, Executor runEndSteps) {
     this.cluster = cluster;
     this.breakpoints = new BreakpointManager(cluster);
     this.membership = new MembershipManager(cluster);
-    this.runs = new RunManager(cluster);
+    this.runs = new RunManager(cluster, runEndSteps);
     this.attempts = new AttemptManager(cluster, runs);
     this.growth = new GrowthManager(cluster, runs, attempts);
     this.verdicts = new VerdictManager(cluster, attempts, runs);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 
 /** The one way in which an attempt is undone, whether by restart, retry, loss or cancellation. */
@@ -92,16 +93,21 @@ public final class Supersession {
     Suspension.continueReceivers(run);
     plan.stale.stream().forEach(task -> markStale(run, task));
     if (undoesVisibleAttempt) {
-      RunHeader header = run.getHeader();
-      run.setHeader(
-          header.toBuilder()
-              .setSupersessionCount(header.getSupersessionCount() + 1)
-              .clearHits()
-              .addAllHits(
-                  header.getHitsList().stream()
-                      .filter(hit -> !plan.superseded.get(hit.getAttempt().getTask()))
-                      .toList()));
+      countSupersession(run, plan.superseded::get);
     }
+  }
+
+  /** Also removes the breakpoint hits of the superseded tasks. */
+  private static void countSupersession(Run run, IntPredicate isSuperseded) {
+    RunHeader header = run.getHeader();
+    run.setHeader(
+        header.toBuilder()
+            .setSupersessionCount(header.getSupersessionCount() + 1)
+            .clearHits()
+            .addAllHits(
+                header.getHitsList().stream()
+                    .filter(hit -> !isSuperseded.test(hit.getAttempt().getTask()))
+                    .toList()));
   }
 
   /** Outdates the readers that a concurrent restart has computed from the previous graph. */
@@ -141,18 +147,28 @@ public final class Supersession {
     }
   }
 
-  /** Supersedes every attempt that is still assigned in a run that has ended. */
-  public static void supersedeLiveAttempts(Run run, ClusterState cluster) {
-    List<Integer> liveTasks =
-        run.getPlacedTasks().stream()
-            .filter(task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED)
-            .toList();
-    applyPlan(
-        run,
-        cluster.isRecordBefore(3)
-            ? planEndBeforeVersion3(run, liveTasks, cluster)
-            : SupersessionPlan.forEndOfRun(run, liveTasks, cluster),
-        cluster);
+  /**
+   * Supersedes every attempt that is still assigned in a run that has ended, and changes no
+   * finished task. {@code steps} gets the change of each task, grouped by worker.
+   */
+  static void supersedeLiveAttempts(Run run, ClusterState cluster, Executor steps) {
+    IntPredicate isLive = task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED;
+    if (cluster.isRecordBefore(3)) {
+      List<Integer> liveTasks = run.getPlacedTasks().stream().filter(isLive::test).toList();
+      applyPlan(run, planEndBeforeVersion3(run, liveTasks, cluster), cluster);
+    } else if (run.getLiveAttemptCount() > 0) {
+      countSupersession(run, isLive);
+      for (WorkerId worker : List.copyOf(run.getWorkers())) {
+        for (int task : run.getPlacements(worker).keySet()) {
+          steps.execute(
+              () -> {
+                if (isLive.test(task)) {
+                  replaceAttempt(run, task, AttemptState.SupersessionCause.RUN_ENDED, cluster);
+                }
+              });
+        }
+      }
+    }
   }
 
   /** Such a record also undoes the finished consumers, and strips the failed ones. */

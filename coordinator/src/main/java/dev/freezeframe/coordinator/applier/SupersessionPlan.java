@@ -202,17 +202,6 @@ public final class SupersessionPlan {
         .filter(receiver -> !(replays.get(sender) && isExempt(sender, receiver)));
   }
 
-  /** Plans the end of a run, which stops the {@code liveTasks} and changes no finished task. */
-  static SupersessionPlan forEndOfRun(Run run, List<Integer> liveTasks, ClusterState cluster) {
-    SupersessionPlan plan =
-        new SupersessionPlan(run, cluster.isRecordBefore(3), Exemption.NONE, false);
-    for (int task : liveTasks) {
-      plan.superseded.set(task);
-      plan.causesByRoot.put(task, AttemptState.SupersessionCause.RUN_ENDED);
-    }
-    return plan;
-  }
-
   /** Plans a new verdict on {@code task}, which has gained a dependency. */
   static SupersessionPlan forChangedView(Run run, int task, ClusterState cluster) {
     SupersessionPlan plan =

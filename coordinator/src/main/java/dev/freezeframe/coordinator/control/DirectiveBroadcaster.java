@@ -5,6 +5,7 @@ import dev.freezeframe.coordinator.membership.Sessions;
 import dev.freezeframe.coordinator.membership.TopologyPlanner;
 import dev.freezeframe.coordinator.membership.WorkerSession;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
@@ -77,7 +78,9 @@ final class DirectiveBroadcaster implements StateListener {
 
   private void broadcastDirective(Run run) {
     RunDirective directive = DirectiveTracker.createDirective(run);
-    boolean useRelays = run.getWorkers().size() >= minRelayedWorkerCount;
+    // The last directive is not urgent, and shares a frame with the reaping of the attempts.
+    boolean useRelays =
+        run.getWorkers().size() >= minRelayedWorkerCount && !RunStates.isFinished(run.getHeader());
     Map<WorkerId, RelayedDirective.Builder> framesByRelay = new LinkedHashMap<>();
     Deque<WorkerSession> relayed = new ArrayDeque<>();
     for (WorkerId worker : run.getWorkers()) {

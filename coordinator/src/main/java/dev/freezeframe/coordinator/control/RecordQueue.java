@@ -29,12 +29,17 @@ import java.util.function.Supplier;
  * runs overtake them. Whatever concerns every run, such as a worker's fence or a snapshot, first
  * applies all backlogs on the control thread. The result always equals that of the log's order, in
  * which followers apply it.
+ *
+ * <p>The end of a run with many live attempts needs no fork. Its header changes at once, and the
+ * supersession of each attempt becomes a step of the backlog.
  */
 final class RecordQueue {
   private sealed interface Step {}
 
   private record Write(LogRecord record, RecordBatch batch, CompletableFuture<Long> result)
       implements Step {}
+
+  private record Continuation(Runnable action) implements Step {}
 
   private record Read(CompletableFuture<Boolean> turn) implements Step {}
 
@@ -116,9 +121,28 @@ final class RecordQueue {
       backlog.steps.add(write);
       backlogsByRun.put(run, backlog);
       startFork(run, backlog, write);
+    } else if (mayEndRunInSteps(write)) {
+      applyWrite(new StateMachine(cluster, action -> addContinuation(run, action)), write);
     } else {
       applyWrite(stateMachine, write);
     }
+  }
+
+  private boolean mayEndRunInSteps(Write write) {
+    return cluster
+        .findRun(write.record().getRun())
+        .filter(run -> RecordCosts.mayEndRunInSteps(run, write.record(), maxTasksPerStep))
+        .isPresent();
+  }
+
+  private void addContinuation(String run, Runnable action) {
+    backlogsByRun.computeIfAbsent(run, this::startBacklog).steps.add(new Continuation(action));
+  }
+
+  private Backlog startBacklog(String run) {
+    Backlog backlog = new Backlog();
+    thread.execute(() -> executeSlice(run, backlog));
+    return backlog;
   }
 
   private boolean mustFollowBacklogs(LogRecord record) {
@@ -196,6 +220,7 @@ final class RecordQueue {
   private void executeStep(Step step) {
     switch (step) {
       case Write write -> applyWrite(stateMachine, write);
+      case Continuation continuation -> continuation.action().run();
       case Read read -> read.turn().complete(true);
     }
   }

@@ -4,6 +4,7 @@ import dev.freezeframe.coordinator.applier.RunManager;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
 import dev.freezeframe.coordinator.state.Run;
+import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.StateListener;
 import dev.freezeframe.protocol.CoalescedAction;
 import dev.freezeframe.protocol.ControlThread;
@@ -115,6 +116,9 @@ final class RunWaiters implements StateListener {
   }
 
   private void checkChangedRuns() {
+    // The last step of the end of a run requests another check. See RecordQueue.
+    changedRuns.removeIf(
+        run -> RunStates.isFinished(run.getHeader()) && run.getLiveAttemptCount() > 0);
     for (Run run : changedRuns) {
       new LinkedHashMap<>(waitersByRun.getOrDefault(run.getId(), Map.of()))
           .forEach(

@@ -477,9 +477,12 @@ public final class Run {
   }
 
   public int getFinishedTaskCount() {
-    Map<TaskState.Phase, Integer> counts = progress.getCounts();
-    return counts.getOrDefault(TaskState.Phase.SUCCEEDED, 0)
-        + counts.getOrDefault(TaskState.Phase.FAILED, 0);
+    return progress.getCount(TaskState.Phase.SUCCEEDED) + progress.getCount(TaskState.Phase.FAILED);
+  }
+
+  /** Does not count duplicates. */
+  public int getLiveAttemptCount() {
+    return progress.getCount(TaskState.Phase.ASSIGNED);
   }
 
   public Map<TaskState.Phase, Integer> getTaskCounts() {

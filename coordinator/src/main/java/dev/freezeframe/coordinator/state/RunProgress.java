@@ -88,6 +88,10 @@ final class RunProgress {
     return succeededDependencyCounts[task] == graph.getDependencyCount(task);
   }
 
+  int getCount(TaskState.Phase phase) {
+    return counts.getOrDefault(phase, 0);
+  }
+
   Map<TaskState.Phase, Integer> getCounts() {
     return Map.copyOf(counts);
   }

@@ -19,9 +19,13 @@ import dev.freezeframe.protocol.ManualControlThread;
 import dev.freezeframe.protocol.PauseCommand;
 import dev.freezeframe.protocol.RecordBatch;
 import dev.freezeframe.protocol.RestartCommand;
+import dev.freezeframe.protocol.RunCancelled;
+import dev.freezeframe.protocol.RunCreated;
+import dev.freezeframe.protocol.RunHeader;
 import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskSelection;
 import dev.freezeframe.protocol.TaskState;
+import dev.freezeframe.protocol.TasksStaged;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,6 +41,7 @@ import org.junit.jupiter.api.Test;
 /** The restart of the root of run r-1 is expensive, and nothing in run r-2 is. */
 class RecordQueueTest {
   private static final int MAX_TASKS_PER_STEP = 2;
+  private static final int LIVE_TASK_COUNT = 5;
 
   private final ManualControlThread thread = new ManualControlThread();
   private final Queue<Runnable> background = new ArrayDeque<>();
@@ -86,6 +91,33 @@ class RecordQueueTest {
     finishForks();
 
     assertThat(restart).isCompletedWithValue(2L);
+  }
+
+  @Test
+  void cancellationSupersedesLiveAttemptsInSlices() {
+    Run run = createLiveRun();
+    List<Integer> liveCounts = new ArrayList<>();
+
+    CompletableFuture<Long> cancellation = addBatch(createCancellation());
+    var _ = leaderQueue.awaitRun("r-3").thenRun(() -> liveCounts.add(run.getLiveAttemptCount()));
+    thread.execute(() -> liveCounts.add(run.getLiveAttemptCount()));
+
+    assertThat(cancellation).isDone();
+    assertThat(run.getHeader().getState()).isEqualTo(RunHeader.State.CANCELLED);
+    assertThat(leader.getAppliedBatch().getSequence()).isLessThan(sequence);
+    thread.runDueActions();
+    assertThat(liveCounts).containsExactly(LIVE_TASK_COUNT - MAX_TASKS_PER_STEP, 0);
+  }
+
+  @Test
+  void fenceFollowsTheSlicesOfACancellation() {
+    Run run = createLiveRun();
+    Incarnation worker = run.getTask(0).getCurrent().getWorker();
+
+    var _ = addBatch(createCancellation(), LogRecord.newBuilder().setWorkerFenced(worker));
+
+    assertThat(run.getLiveAttemptCount()).isZero();
+    thread.runDueActions();
   }
 
   @Test
@@ -216,8 +248,38 @@ class RecordQueueTest {
         .setEpochCommand(EpochCommand.newBuilder().setPause(PauseCommand.getDefaultInstance()));
   }
 
-  /** Commits one batch, and returns the result of its first record. */
+  private static LogRecord.Builder createCancellation() {
+    return LogRecord.newBuilder().setRun("r-3").setRunCancelled(RunCancelled.getDefaultInstance());
+  }
+
+  /** Creates run r-3, whose tasks are all assigned, and returns the leader's copy. */
+  private Run createLiveRun() {
+    TasksStaged.Builder staged = TasksStaged.newBuilder();
+    IntStream.range(0, LIVE_TASK_COUNT).forEach(task -> staged.addTasks(createTask("t" + task)));
+    var _ =
+        commitRecord(
+            LogRecord.newBuilder().setTasksStaged(staged),
+            LogRecord.newBuilder()
+                .setRunCreated(RunCreated.newBuilder().setTaskCount(LIVE_TASK_COUNT)));
+    Run run = leader.getRun("r-3");
+    for (int task = 0; task < LIVE_TASK_COUNT; task++) {
+      AttemptAssigned.Builder assigned =
+          AttemptAssigned.newBuilder()
+              .setAttempt(run.getCurrentAttempt(task))
+              .setWorker(leader.getRun("r-1").getTask(1).getCurrent().getWorker());
+      var _ = commitRecord(LogRecord.newBuilder().setRun("r-3").setAttemptAssigned(assigned));
+    }
+    return run;
+  }
+
   private CompletableFuture<Long> commitRecord(LogRecord.Builder... records) {
+    CompletableFuture<Long> result = addBatch(records);
+    thread.runDueActions();
+    return result;
+  }
+
+  /** Commits one batch, and returns the result of its first record. */
+  private CompletableFuture<Long> addBatch(LogRecord.Builder... records) {
     RecordBatch batch =
         RecordBatch.newBuilder()
             .setFormatVersion(StateSnapshot.FORMAT_VERSION)
@@ -228,7 +290,6 @@ class RecordQueueTest {
         Stream.of(records).map(_ -> new CompletableFuture<Long>()).toList();
     followerQueue.applyBatch(batch);
     leaderQueue.addBatch(batch, results);
-    thread.runDueActions();
     return results.getFirst();
   }
 
