@@ -15,9 +15,9 @@ import java.util.concurrent.Future;
 /**
  * Combines the requests for specifications that arrive during one call into the next. Thread-safe.
  */
-final class SpecificationBatcher {
+public final class SpecificationBatcher {
   /** Calls the leader. */
-  interface BatchSource {
+  public interface BatchSource {
     SpecificationBatch fetchBatch(SpecificationBatchRequest request)
         throws RpcException, InterruptedException;
   }
@@ -29,12 +29,13 @@ final class SpecificationBatcher {
   private final List<Request> pendingRequests = new ArrayList<>();
   private final CoalescedThread thread = new CoalescedThread(this::answerRequests);
 
-  SpecificationBatcher(BatchSource source) {
+  public SpecificationBatcher(BatchSource source) {
     this.source = source;
   }
 
   /** The result is empty if the specification has to be requested alone. */
-  synchronized Future<Optional<AttemptSpecification>> requestSpecification(AttemptId attempt) {
+  public synchronized Future<Optional<AttemptSpecification>> requestSpecification(
+      AttemptId attempt) {
     var request = new Request(attempt, new CompletableFuture<>());
     pendingRequests.add(request);
     thread.requestExecution();

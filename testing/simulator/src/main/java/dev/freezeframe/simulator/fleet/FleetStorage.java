@@ -2,6 +2,7 @@ package dev.freezeframe.simulator.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.MessageLite;
 import dev.freezeframe.artifact.transfer.StorageMethods;
 import dev.freezeframe.artifact.transfer.StorageServer;
 import dev.freezeframe.files.Digests;
@@ -17,9 +18,13 @@ import dev.freezeframe.protocol.StorageStatus;
 import dev.freezeframe.transport.NodeAddress;
 import dev.freezeframe.transport.rpc.RpcClient;
 import dev.freezeframe.transport.rpc.RpcException;
+import dev.freezeframe.transport.rpc.RpcMethod;
 import dev.freezeframe.transport.rpc.Transport;
+import dev.freezeframe.worker.execution.SpecificationBatcher;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +37,8 @@ final class FleetStorage {
 
   private final RpcClient rpc;
   private final List<Incarnation> holders;
+  private final SpecificationBatcher specifications =
+      new SpecificationBatcher(request -> callLeader(StorageMethods.GET_SPECIFICATIONS, request));
   private volatile @Nullable NodeAddress leader;
 
   /** Receipts name {@code incarnation} and {@code peer}, which must be on different machines. */
@@ -67,12 +74,19 @@ final class FleetStorage {
   AttemptSpecification fetchSpecification(AttemptId attempt) throws InterruptedException {
     while (true) {
       try {
-        return rpc.call(
-            requireNonNull(leader), StorageMethods.GET_SPECIFICATION, attempt, CALL_TIMEOUT);
-      } catch (RpcException _) {
+        Optional<AttemptSpecification> batched = specifications.requestSpecification(attempt).get();
+        return batched.isPresent()
+            ? batched.get()
+            : callLeader(StorageMethods.GET_SPECIFICATION, attempt);
+      } catch (RpcException | ExecutionException _) {
         Thread.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R callLeader(
+      RpcMethod<Q, R> method, Q request) throws RpcException {
+    return rpc.call(requireNonNull(leader), method, request, CALL_TIMEOUT);
   }
 
   /** Returns a receipt with a random digest for each of {@code outputPaths}. */
