@@ -20,7 +20,9 @@ import dev.freezeframe.protocol.TaskAbandoned;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Termination;
 import dev.freezeframe.protocol.WorkerId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -211,15 +213,14 @@ public final class AttemptManager {
 
   /** A receipt from an incarnation that has since been replaced may be for a disk that is gone. */
   boolean isDurable(SavedBundle saved) {
-    boolean empty =
-        saved.getBundle().getEntriesCount() == 0 && saved.getBundle().getBlobsCount() == 0;
-    return empty
-        || saved.getHoldersList().stream()
-                .filter(cluster::isLive)
-                .map(holder -> getMachine(WorkerId.of(holder)))
-                .distinct()
-                .count()
-            >= REQUIRED_MACHINE_COUNT;
+    Set<String> machines = new HashSet<>();
+    for (Incarnation holder : saved.getHoldersList()) {
+      cluster
+          .findLiveWorker(holder)
+          .ifPresent(worker -> machines.add(worker.getAddress().getMachine()));
+    }
+    return machines.size() >= REQUIRED_MACHINE_COUNT
+        || (saved.getBundle().getEntriesCount() == 0 && saved.getBundle().getBlobsCount() == 0);
   }
 
   /** The manifest orders a task only after what its original command reads, and no test. */
@@ -257,11 +258,13 @@ public final class AttemptManager {
 
   /** The drain of the producer's own machine waits for the attempt, but that of a peer does not. */
   private boolean usesDrainedPeer(AttemptState attempt, SavedBundle saved) {
+    if (cluster.isRecordBefore(3) || !cluster.hasDrainedMachines()) {
+      return false;
+    }
     String producerMachine = getMachine(WorkerId.of(attempt.getWorker()));
-    return !cluster.isRecordBefore(3)
-        && saved.getHoldersList().stream()
-            .filter(holder -> cluster.isLive(holder) && cluster.isDrained(WorkerId.of(holder)))
-            .anyMatch(holder -> !getMachine(WorkerId.of(holder)).equals(producerMachine));
+    return saved.getHoldersList().stream()
+        .filter(holder -> cluster.isLive(holder) && cluster.isDrained(WorkerId.of(holder)))
+        .anyMatch(holder -> !getMachine(WorkerId.of(holder)).equals(producerMachine));
   }
 
   void storeSuccess(Run run, int task, AttemptResult result) {

@@ -148,12 +148,12 @@ public final class StateMachine {
       case ATTEMPT_ASSIGNED ->
           attempts.applyAssigned(getRun(record), record.getAttemptAssigned(), timeMs);
       case ATTEMPT_FINISHED -> {
-        attempts.applyFinished(getRun(record), record.getAttemptFinished(), timeMs);
+        Run run = getRun(record);
+        attempts.applyFinished(run, record.getAttemptFinished(), timeMs);
         int task = record.getAttemptFinished().getAttempt().getTask();
         // The step of a result that is still being checked ends with its verdict.
-        if (!getRun(record).getTask(task).getRevalidation().getChecksReads()) {
-          epochs.applyStepEnded(
-              getRun(record), new Epoch(record.getAttemptFinished().getEpoch()), timeMs);
+        if (!run.getTask(task).getRevalidation().getChecksReads()) {
+          epochs.applyStepEnded(run, new Epoch(record.getAttemptFinished().getEpoch()), timeMs);
         }
       }
       case VERDICT -> {

@@ -89,7 +89,8 @@ public final class WriteConflicts {
 
   /** Returns {@code result}, or its files with the failure that its attempt only repeats. */
   static AttemptResult keepRepeatedFailure(TaskState state, AttemptResult result) {
-    if (result.getTermination().getCause() != Termination.Cause.SUCCESS) {
+    if (state.getEarlierCount() == 0
+        || result.getTermination().getCause() != Termination.Cause.SUCCESS) {
       return result;
     }
     return state.getEarlierList().reversed().stream()

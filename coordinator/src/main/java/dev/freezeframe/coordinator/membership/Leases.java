@@ -9,6 +9,7 @@ import dev.freezeframe.protocol.LeaseRequest;
 import dev.freezeframe.protocol.LogRecord;
 import dev.freezeframe.protocol.WorkerId;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renews workers' leases and fences those that stop renewing.
@@ -55,6 +57,9 @@ public final class Leases implements SessionListener, StateListener {
    * The workers that have lost a session with this leader while others could still be finding it.
    */
   private final Set<WorkerId> earlyDisconnections = new LinkedHashSet<>();
+
+  /** An immutable copy of the keys of {@link #requestNanos}, until they change. */
+  private @Nullable Set<WorkerId> cachedRequesters;
 
   private Map<WorkerSession, LeaseRequest> unconfirmedRequests = new LinkedHashMap<>();
 
@@ -116,7 +121,9 @@ public final class Leases implements SessionListener, StateListener {
   public void onLeaseRequested(WorkerSession session, LeaseRequest request) {
     restartCountdownsIfIsolated();
     recordContact(session.getWorker());
-    requestNanos.putLast(session.getWorker(), thread.getNanoTime());
+    if (requestNanos.putLast(session.getWorker(), thread.getNanoTime()) == null) {
+      cachedRequesters = null;
+    }
     unconfirmedRequests.put(session, request);
     confirmation.request();
   }
@@ -124,6 +131,7 @@ public final class Leases implements SessionListener, StateListener {
   @Override
   public void onSessionEnded(WorkerSession session) {
     requestNanos.remove(session.getWorker());
+    cachedRequesters = null;
     if (mayBeReconnecting(session.getWorker())) {
       earlyDisconnections.add(session.getWorker());
     }
@@ -157,9 +165,15 @@ public final class Leases implements SessionListener, StateListener {
   }
 
   public Set<WorkerId> getReachableWorkers() {
-    return requestNanos.keySet().stream()
-        .filter(this::isReachable)
-        .collect(Collectors.toCollection(LinkedHashSet::new));
+    if (!requestNanos.isEmpty() && isSilent(requestNanos.firstEntry().getKey())) {
+      return requestNanos.keySet().stream()
+          .filter(this::isReachable)
+          .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+    if (cachedRequesters == null) {
+      cachedRequesters = Collections.unmodifiableSet(new LinkedHashSet<>(requestNanos.keySet()));
+    }
+    return cachedRequesters;
   }
 
   private void confirmRequests() {

@@ -83,6 +83,9 @@ record InputLocality(MachineId machine, long localBytes) {
       }
     }
     localBytes.values().removeIf(bytes -> bytes < MIN_LOCAL_BYTES);
+    if (localBytes.isEmpty()) {
+      return List.of();
+    }
     localBytes
         .keySet()
         .removeIf(

@@ -187,9 +187,9 @@ final class WorkerPool {
   }
 
   Set<WorkerId> listWorkersLowOnDiskSpace() {
-    return loads.entrySet().stream()
-        .filter(entry -> entry.getValue().isLowOnDiskSpace)
-        .map(Map.Entry::getKey)
+    return impaired.stream()
+        .filter(load -> load.isLowOnDiskSpace)
+        .map(load -> load.worker)
         .collect(Collectors.toUnmodifiableSet());
   }
 

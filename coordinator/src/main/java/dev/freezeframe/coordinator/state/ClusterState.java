@@ -324,8 +324,17 @@ public final class ClusterState {
 
   /** Returns whether the incarnation is current and not fenced. */
   public boolean isLive(Incarnation incarnation) {
-    return isCurrent(incarnation)
-        && !findWorker(WorkerId.of(incarnation)).orElseThrow().getFenced();
+    return findLiveWorker(incarnation).isPresent();
+  }
+
+  /** Returns the registration of the incarnation if {@link #isLive} holds. */
+  public Optional<WorkerDescriptor> findLiveWorker(Incarnation incarnation) {
+    WorkerState worker = workers.get(WorkerId.of(incarnation));
+    return worker != null
+            && !worker.getFenced()
+            && worker.getRegistration().getIncarnation().getNonce() == incarnation.getNonce()
+        ? Optional.of(worker.getRegistration())
+        : Optional.empty();
   }
 
   public void putWorker(WorkerState worker) {
@@ -346,8 +355,13 @@ public final class ClusterState {
     return Set.copyOf(drainedMachines);
   }
 
+  public boolean hasDrainedMachines() {
+    return !drainedMachines.isEmpty();
+  }
+
   public boolean isDrained(WorkerId worker) {
-    return drainedMachines.contains(MachineId.of(getRegistration(worker).getAddress()));
+    return hasDrainedMachines()
+        && drainedMachines.contains(MachineId.of(getRegistration(worker).getAddress()));
   }
 
   public void setDrained(MachineDrained change) {

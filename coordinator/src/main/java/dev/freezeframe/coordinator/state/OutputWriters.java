@@ -53,6 +53,9 @@ final class OutputWriters {
    */
   BitSet findOverlappingWriters(int task, TaskState state, boolean includesDirectories) {
     BitSet writers = new BitSet();
+    if (writersByPath.isEmpty() && writersByDirectory.isEmpty()) {
+      return writers;
+    }
     for (FileEntry output : getEntries(state)) {
       String path = output.getPath();
       if (includesDirectories || !output.hasDirectory()) {

@@ -17,6 +17,10 @@ public record Placement(
     Incarnation incarnation, int attemptNumber, Assignment.Disposition disposition) {
   /** Returns {@link #findPlacement}, and then the task's duplicate or the loser of its race. */
   public static List<Placement> listPlacements(TaskState task) {
+    if (!task.hasDuplicate() && !task.hasUnreapedLoser()) {
+      Optional<Placement> placement = findPlacement(task);
+      return placement.isPresent() ? List.of(placement.get()) : List.of();
+    }
     List<Placement> placements = new ArrayList<>(2);
     findPlacement(task).ifPresent(placements::add);
     if (task.hasDuplicate()) {
@@ -24,7 +28,7 @@ public record Placement(
       placements.add(
           new Placement(
               duplicate.getWorker(), duplicate.getNumber(), Assignment.Disposition.EXECUTE));
-    } else if (task.hasUnreapedLoser()) {
+    } else {
       UnreapedAttempt loser = task.getUnreapedLoser();
       placements.add(
           new Placement(loser.getWorker(), loser.getNumber(), Assignment.Disposition.REAP));

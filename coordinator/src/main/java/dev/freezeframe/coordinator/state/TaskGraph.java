@@ -39,6 +39,7 @@ public final class TaskGraph {
   private final TaskStore store;
   private final RunPlan plan;
   private final TaskStore.Node[] nodes;
+  private final long[] priorities;
   private final int[] highFanInTasks;
   private final int taskCount;
   private final long taskBytes;
@@ -88,6 +89,7 @@ public final class TaskGraph {
   private TaskGraph(WorkflowSettings settings, TaskStore store) {
     this.store = store;
     this.nodes = store.nodes;
+    this.priorities = store.priorities;
     this.highFanInTasks = store.highFanInTasks;
     this.taskCount = store.taskCount;
     this.taskBytes = store.taskBytes;
@@ -206,7 +208,7 @@ public final class TaskGraph {
   }
 
   public long getPriority(int task) {
-    return getNode(task).priority;
+    return priorities[Objects.checkIndex(task, taskCount)];
   }
 
   /** Returns the same instance for all tasks with equal requirements. */

@@ -28,7 +28,6 @@ final class TaskStore {
 
     // Copied from the plan, where reading one of them costs several cache misses.
     Requirements requirements = Requirements.getDefaultInstance();
-    long priority;
     int dependencyCount;
     boolean hasHighFanIn;
 
@@ -53,6 +52,10 @@ final class TaskStore {
 
   // Only the appending thread reads the remaining fields. A version copies them.
   Node[] nodes = new Node[1];
+
+  /** Dense, since each comparison in a ready queue reads two of them. */
+  long[] priorities = new long[1];
+
   int[] highFanInTasks = TaskLists.EMPTY;
   int taskCount;
   long taskBytes;
@@ -73,7 +76,7 @@ final class TaskStore {
       lastRequirements = distinctRequirements.computeIfAbsent(task.getRequirements(), key -> key);
     }
     node.requirements = lastRequirements;
-    node.priority = task.getPriority();
+    priorities[index] = task.getPriority();
     node.dependencyCount = task.getDependenciesCount();
     node.hasHighFanIn = FanIn.isHigh(task);
     if (task.getArtifactInputsCount() > MAX_UNINDEXED_INPUT_COUNT) {
@@ -145,6 +148,7 @@ final class TaskStore {
   private Node getOrCreateNode(int index) {
     if (index >= nodes.length) {
       nodes = Arrays.copyOf(nodes, Math.max(index + 1, 2 * nodes.length));
+      priorities = Arrays.copyOf(priorities, nodes.length);
     }
     if (nodes[index] == null) {
       nodes[index] = new Node();
