@@ -216,7 +216,7 @@ public final class NettyTransport implements Transport {
     channel
         .pipeline()
         .addLast(
-            tls.createServerHandler(channel),
+            tls.createServerHandler(channel, trafficClass),
             new FrameDecoder(),
             new InboundHandshake(services, refusal));
   }

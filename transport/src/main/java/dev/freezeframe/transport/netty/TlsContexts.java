@@ -31,6 +31,9 @@ final class TlsContexts {
   /** Verifying a certificate takes milliseconds, too long for a control event loop. */
   private static final Executor VERIFICATION_EXECUTOR = createVerificationExecutor();
 
+  /** After a restart of the replicas, the other one has a task for each of thousands of workers. */
+  private static final Executor CONSENSUS_EXECUTOR = createVerificationExecutor();
+
   static {
     // The launcher sets the property when it disables the optimizing compiler.
     String library = System.getProperty("freezeframe.libcrypto");
@@ -60,11 +63,17 @@ final class TlsContexts {
     return createHandler(
         clientContext,
         channel,
-        trafficClass == TrafficClass.CONTROL ? ImmediateExecutor.INSTANCE : VERIFICATION_EXECUTOR);
+        trafficClass == TrafficClass.CONTROL
+            ? ImmediateExecutor.INSTANCE
+            : getVerificationExecutor(trafficClass));
   }
 
-  SslHandler createServerHandler(Channel channel) {
-    return createHandler(serverContext, channel, VERIFICATION_EXECUTOR);
+  SslHandler createServerHandler(Channel channel, TrafficClass trafficClass) {
+    return createHandler(serverContext, channel, getVerificationExecutor(trafficClass));
+  }
+
+  static Executor getVerificationExecutor(TrafficClass trafficClass) {
+    return trafficClass == TrafficClass.CONSENSUS ? CONSENSUS_EXECUTOR : VERIFICATION_EXECUTOR;
   }
 
   static NodeIdentity getPeerIdentity(Channel channel) throws SSLException {

@@ -117,6 +117,25 @@ class NettyTransportTest {
   }
 
   @Test
+  void raftHandshakeDoesNotWaitForThoseOfWorkers() throws Exception {
+    FrameService raft = FrameService.of("raft", TrafficClass.CONSENSUS, NodeRole.values());
+    server.registerService(raft, () -> serverEvents);
+    Semaphore gate = new Semaphore(0);
+    int blockedCount = Runtime.getRuntime().availableProcessors();
+    for (int index = 0; index < blockedCount; index++) {
+      TlsContexts.getVerificationExecutor(TrafficClass.CONTROL)
+          .execute(gate::acquireUninterruptibly);
+    }
+    try {
+      client.connect(address, raft, clientEvents);
+
+      assertThat(clientEvents.opened.poll(1, TimeUnit.MINUTES)).isNotNull();
+    } finally {
+      gate.release(blockedCount);
+    }
+  }
+
+  @Test
   void replicaAtItsCapacityRefusesWorkersButNotRaft() throws Exception {
     FrameService raft = FrameService.of("raft", TrafficClass.CONSENSUS, NodeRole.values());
     NodeCredentials credentials =

@@ -125,7 +125,7 @@ class PersistentConnectionTest {
     socket
         .pipeline()
         .addLast(
-            tls.createServerHandler(socket),
+            tls.createServerHandler(socket, TrafficClass.CONTROL),
             new FrameDecoder(),
             new InboundHandshake(Map.of(CONTROL.name(), registration)));
   }
