@@ -15,6 +15,7 @@ import dev.freezeframe.benchmarks.run.ParallelCalls;
 import dev.freezeframe.benchmarks.run.Stopwatch;
 import dev.freezeframe.benchmarks.workload.FarmPlans;
 import dev.freezeframe.benchmarks.workload.LiveWorkloadGenerator;
+import dev.freezeframe.benchmarks.workload.Workload;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.client.FreezeframeClient;
 import dev.freezeframe.client.TokenClient;
@@ -33,12 +34,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Many users build at once beside one large run, on simulated workers whose tasks take no time, so
- * the leader works at its capacity. A small run is paused and resumed throughout.
+ * Many users build at once beside one large run, with tasks that take no time, so the leader works
+ * at its capacity. A small run is paused and resumed throughout.
  */
-@Command(
-    name = "farm",
-    description = "Many runs of uneven users and sizes, with simulated workers.")
+@Command(name = "farm", description = "Many runs of uneven users and sizes.")
 final class FarmBenchmark extends Benchmark {
   private static final int PROBE_TASK_COUNT = 10;
   private static final int WARM_UP_TASK_COUNT = 30_000;
@@ -77,6 +76,9 @@ final class FarmBenchmark extends Benchmark {
       description = "Kills and starts all replicas of a local cluster after the runs.")
   private boolean restartsReplicas;
 
+  @Option(names = "--real-workers", description = "The workers execute the tasks' commands.")
+  private boolean hasRealWorkers;
+
   private final List<FreezeframeClient> clients = new ArrayList<>();
   private final List<String> submittedRuns = new CopyOnWriteArrayList<>();
   private final AtomicInteger finishedCount = new AtomicInteger();
@@ -84,20 +86,22 @@ final class FarmBenchmark extends Benchmark {
   @Override
   void measureFigures(BenchmarkContext context, Figures figures)
       throws IOException, InterruptedException {
-    figures.getSection("load").putText("worker_kind", "simulated");
+    figures.getSection("load").putText("worker_kind", hasRealWorkers ? "real" : "simulated");
     try {
       createUsers(context);
+      Workload probeWorkload =
+          LiveWorkloadGenerator.createIdle(PROBE_TASK_COUNT, options.getHeartbeatInterval())
+              .generateWorkload("probe", options.seed);
       BenchmarkRun probeRun =
-          context.submitWorkload(
-              LiveWorkloadGenerator.createIdle(PROBE_TASK_COUNT, options.getHeartbeatInterval())
-                  .generateWorkload("probe", options.seed)
-                  .omitProgram());
+          context.submitWorkload(hasRealWorkers ? probeWorkload : probeWorkload.omitProgram());
       probeRun.waitForLiveTasks();
       try (var probe = new PauseProbe(probeRun, figures.getSection("other_run_freeze_ms"))) {
         List<Build> builds = generateBuilds();
         probe.beginPhase("warm_up");
         executeBuild(
-            new Build(clients.getFirst(), FarmPlans.createBuild("warm-up", WARM_UP_TASK_COUNT)));
+            new Build(
+                clients.getFirst(),
+                FarmPlans.createBuild("warm-up", options.scaleCount(WARM_UP_TASK_COUNT))));
         probe.beginPhase("peak");
         measurePeak(context, builds, probe, figures);
       }

@@ -7,7 +7,7 @@ import dev.freezeframe.protocol.WorkflowPlan;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Plans for simulated workers, on which a task succeeds at once or never ends. */
+/** Plans whose tasks succeed at once or never end, on simulated and on real workers. */
 public final class FarmPlans {
   private static final int COMPILES_PER_GROUP = 16;
   private static final int TESTS_PER_GROUP = 3;
@@ -23,6 +23,7 @@ public final class FarmPlans {
     WorkflowPlan.Builder plan = createPlan(name);
     int root = addTask(plan, "root", "config.h", List.of());
     for (int group = 0; group < Math.ceilDiv(taskCount - 1, TASKS_PER_GROUP); group++) {
+      String prefix = group + "-";
       String directory = group + "/";
       List<Integer> compiles =
           IntStream.range(0, COMPILES_PER_GROUP)
@@ -31,12 +32,12 @@ public final class FarmPlans {
                       addTask(
                           plan,
                           "compile/" + directory + index,
-                          "objects/" + directory + index + ".o",
+                          "object-" + prefix + index + ".o",
                           List.of(root)))
               .toList();
-      int link = addTask(plan, "link/" + group, "binaries/" + group, compiles);
+      int link = addTask(plan, "link/" + group, "binary-" + group, compiles);
       for (int index = 0; index < TESTS_PER_GROUP; index++) {
-        addTask(plan, "test/" + directory + index, "logs/" + directory + index, List.of(link));
+        addTask(plan, "test/" + directory + index, "log-" + prefix + index, List.of(link));
       }
     }
     return plan.build();
@@ -47,7 +48,7 @@ public final class FarmPlans {
     for (int index = 0; index < taskCount; index++) {
       plan.addTasksBuilder()
           .setName("live/" + index)
-          .setCommand("runs_until_stop")
+          .setCommand("exec sleep infinity # runs_until_stop")
           .setRequirements(ONE_CPU);
     }
     return plan.build();
@@ -64,7 +65,7 @@ public final class FarmPlans {
     TaskPlan.Builder task =
         TaskPlan.newBuilder()
             .setName(name)
-            .setCommand("build --output " + output)
+            .setCommand("echo $FREEZEFRAME_RUN %s > %s".formatted(name, output))
             .addOutputs(output)
             .addAllDependencies(producers)
             .setRequirements(ONE_CPU);
