@@ -530,7 +530,10 @@ class FreezerTest {
     for (int cycle = 0; cycle < 30; cycle++) {
       task.waitForHeartbeat();
       task.stopSandbox();
-      assertThat(task.listPids().size()).isLessThan(1000);
+      // The number of zombies depends on when their reaper has last run.
+      assertThat(task.sandbox().listProcesses())
+          .filteredOn(process -> process.state() != 'Z')
+          .hasSizeLessThan(1000);
       if (cycle % 10 == 0) {
         task.assertNoHeartbeat();
       }
