@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * hides every confirmed stop from the task program, so only long delays during which its clocks ran
  * on justify one. Only a pause of the run, or an outage of the coordinators or the attempt's own
  * machine, justifies a stop. An outage of a sender's machine can also hold a call. A gdb session
- * justifies a rerun only if it was interrupted.
+ * justifies a rerun only if it was interrupted, or began in the shell, which then calls exec.
  */
 final class DisturbedAttempts {
   private static final long TOLERANCE_MS = 2000;
@@ -47,6 +47,7 @@ final class DisturbedAttempts {
       Pattern.compile("(stopped|delayed)(?: (\\d+) times)? for (\\d+)\\.(\\d{3}) s[a-z ]*, and .+");
 
   private static final String UNCONFIRMED_STOP = "because one of its threads did not stop";
+  private static final String TRACED_EXEC = "cannot be stopped: it has a tracer";
 
   private final RunRecords run;
   private final Map<String, List<DisturbanceReport>> reportsByTask;
@@ -107,6 +108,9 @@ final class DisturbedAttempts {
     if (report.reason().startsWith("gdb ")) {
       return attempts.stream().anyMatch(this::hadInterruptedGdb);
     }
+    if (report.reason().endsWith(TRACED_EXEC)) {
+      return attempts.stream().anyMatch(this::hadGdbBeforeExec);
+    }
     Matcher reason = REASON.matcher(report.reason());
     if (!reason.matches()) {
       return false;
@@ -127,12 +131,26 @@ final class DisturbedAttempts {
   }
 
   private boolean hadInterruptedGdb(Attempt attempt) {
+    return streamGdbSessions(attempt).anyMatch(GdbSession::wasInterrupted);
+  }
+
+  private boolean hadGdbBeforeExec(Attempt attempt) {
+    long firstHeartbeatMs =
+        run.findExecution(attempt)
+            .map(execution -> execution.getLifetime().startMs() + run.getClockToleranceMs())
+            .orElse(RunRecords.END_OF_TIME_MS);
+    return streamGdbSessions(attempt)
+        .anyMatch(session -> session.time().startMs() < firstHeartbeatMs);
+  }
+
+  private Stream<GdbSession> streamGdbSessions(Attempt attempt) {
     return run.listEvents(GdbSession.class).stream()
-        .anyMatch(session -> session.attempt().equals(attempt) && session.wasInterrupted());
+        .filter(session -> session.attempt().equals(attempt));
   }
 
   private boolean mayBeDisturbed(Attempt attempt) {
     return hadInterruptedGdb(attempt)
+        || hadGdbBeforeExec(attempt)
         || wasStoppedFor(attempt, TOLERANCE_MS)
         || wasStoppedInTotalFor(attempt, TOLERANCE_MS, listStopCauses(attempt))
         || (mayHaveDelayReason(attempt.task()) && wasDelayedFor(attempt, TOLERANCE_MS));

@@ -43,13 +43,32 @@ class GdbSessionTest extends SampleHistoryFixture {
     expectViolation(PROGRESS, "1 reruns of other");
   }
 
+  @Test
+  void acceptsRerunAfterExecUnderGdb() throws IOException {
+    putExecReport();
+    history.records.remove("other.1.41");
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsReportOfAnExecAfterTheProgramHadStarted() throws IOException {
+    putExecReport();
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  private void putExecReport() {
+    putSession("other", /* wasInterrupted= */ false);
+    String reason = "stopped for 0.000 s, and the clocks of sh cannot be stopped: it has a tracer";
+    history.events.put("report", new DisturbanceReport(SampleHistory.RUN, "other", 1, reason));
+  }
+
   private void putSession(String task, boolean wasInterrupted) {
     history.events.put(
         "gdb",
         new GdbSession(
             SampleHistory.RUN,
             new Attempt(task, 1),
-            SampleHistory.createInterval(100),
+            SampleHistory.createInterval(1000),
             1,
             wasInterrupted));
   }
