@@ -119,12 +119,13 @@ final class DurabilityCheck extends RunCheck {
     boolean wasRecomputed =
         !run.findFinalAttempt(attempt.task()).orElse(attempt).equals(attempt)
             && !causes.isSupersededByRestart(attempt);
-    if (wasRecomputed && causes.mayHaveLostAllCopies(attempt)) {
-      report.addCount("artifacts recomputed after the loss of both copies", 1);
+    if (!wasRecomputed
+        || (causes.hasLaterLossUpstream(attempt)
+            && causes.countUnexplainedReruns(attempt.task()) == 0)) {
       return false;
     }
-    return wasRecomputed
-        && !(causes.hasLaterLossUpstream(attempt)
-            && causes.countUnexplainedReruns(attempt.task()) == 0);
+    boolean hadNoCopy = causes.mayHaveLostAllCopies(attempt);
+    report.addCount("artifacts recomputed after the loss of both copies", hadNoCopy ? 1 : 0);
+    return !hadNoCopy;
   }
 }
