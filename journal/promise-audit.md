@@ -96,3 +96,16 @@ A model reviewer that had not written them read these changes.
 
 The review also simulated 9,227 new seeds that combine replays, reuse, contention, moves, quotas, small steps and SIGTERM. In a part of them, crashes were aimed at replays and their receivers, and 268 prefixes were repeated after the loss of a replay. No seed violated a safety property.
 Eight exceeded the 2 minutes of `ProgressCheck`, and finished later. In the two that were traced, a computation of up to 8 s had begun at 5% of a machine's speed, so `--replays --speculation` can report a false lack of progress.
+
+### Six tests since 817b4cac
+
+A model reviewer that had not written them read these changes.
+
+| Test | Verdict |
+| --- | --- |
+| `DebugCycleIT#withTheCgroupFreezer` | Had become looser: once ptrace stopped the tasks, it lost its only assertion on cgroups. It now requires a cgroup with processes for each bystander. `CompletedCallIT` covers a frozen cgroup. |
+| `shortPausesChangeNoResultThroughALoopOfSleeps` | Had become looser: its pauses followed each other at once, so the next sleep might not begin, and a product without virtual time could pass. The task now runs for 200 ms after each. Sleeps and pauses rose from 1.5 to 1.9 s, which keeps the margin. This was found by reading, and not shown with such a product. |
+| `CutBackupIT` | Stricter, but for the queue that no peer has space for, which [cannot have a second copy](freeze-without-waiting-for-copies.md). |
+| `UpstreamRerunTest` | Three pollers must no longer run again, and three known issues now pass. One timeout rose from 5 to 13 s, since the message also takes 11 s without a fault, and the [run's clock](run-clock.md) extends no such timeout. A rerun that waits for its pool may now hold a receiver, so that test bounds the attempts instead. |
+| `NinjaSourceEditsIT` | An edge that is no function is now [left to `ninja`](ninja-local-edges.md), so the tests compare the sources with those of `ninja` instead of requiring a refusal. Every assertion that an edit is kept remains, except in one test of a deleted field. Seven tests that ignored the exit code now check it. |
+| `InstantTask` | Its empty methods moved to a base class. |

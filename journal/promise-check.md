@@ -405,3 +405,48 @@ F1, F2 and F3 ran with 30,000 live tasks and 2,000 workers on 200 virtual machin
 On 24 virtual machines, b87b8d9e then ran `random` with seed 10901, without a violation. It had 211 faults on single machines and 16 from outside. The history has
 178 runs, 1,381 frozen epochs, 472 restarts, 174 early starts, 182 suspended attempts and 25 merges. No early consumer lost its producer's machine, so only the
 simulator covers that.
+
+## gdb, Bazel, growing runs, duplicates and placeholders
+
+A model that wrote none of the product compared the documents of 69ac3ce9 with the driver. P1 to P6, drains, deletions and progress were
+checked as before, and so were replays. These promises were not exercised under faults.
+
+| Promise | Before | Now |
+| --- | --- | --- |
+| A freeze of 30 s or more discards nothing | The longest planned pause had 20 s | `--long-pause-ms 35000`, also for the new kinds but `gdb` and `speculating`. The report counts such pauses. |
+| A duplicate freezes with its run, and only one result is visible | Only Ninja edges, in `slow`, whose one other fault is a killed leader | `--speculating-clients` and `--throttle`, beside every fault |
+| No task's result comes from the zeros of a placeholder | No layer had 32 MiB | `--lazy-input-clients`. The harness counts the holes on the workers' disks at each fault. |
+| An append takes effect once; a paused run starts it after the resume; it gets a replaced source | One test with a failover | `--growing-clients`, whose appends race with the debugger and are repeated |
+| Under gdb only its task executes; leaving gdb freezes it; a new epoch or the loss of the client or leader only ends gdb | Tests and scripts without load | `--gdb-clients`. A session is recorded as a step. |
+| Bazel waits through pauses, failovers and lost workers; a live action can be restarted | One test with a failover | `--bazel-clients`. The outputs are read from Bazel's directory. |
+
+Every kind runs the same task program, so all existing checks apply to it. CI runs none of these options.
+
+### Can the new checks fail?
+
+| Defect | Result |
+| --- | --- |
+| Product: a placeholder is not filled on demand, and its early read is ignored | 169 violations in the Ninja builds, of P5 and P6 |
+| Product: an append forgets the run's replaced sources | 95 violations in the growing runs |
+| Recorded history: each resume of a Bazel run, or of a growing one, is 500 ms later | P1 and P3 |
+| Recorded history: another digest for one output of each Bazel run | P5, in 14 of 14 runs |
+| Recorded history: a restart in a Bazel run names the next attempt as superseded | P6 |
+| Recorded history: the listings of speculative runs omit their two duplicates | P6 and progress, twice each |
+
+`GrowthCheckTest`, `GdbSessionTest` and `LostCopiesTest` break the sample history for each new rule.
+
+### Faults in the product
+
+| Fault | Frequency |
+| --- | --- |
+| A gdb session that was cut off left a SIGINT pending. The task died after the resume, and its run failed. [Fixed](gdb-session.md). | 6 of 94 interrupted sessions, and none of 125 after the fix. Killing the client 15 to 450 ms into a session with `sleep` did not reproduce it in 30 tries. |
+| After a client had disconnected during `continue`, the task ran again because it "was in read, which a stop interrupts". The result was right. | 1 of those 125 |
+
+### The rule for lost copies
+
+The checker accepted no rerun of a saved output without a loss upstream, but the product reruns one whose copies have all been unavailable for 10 s.
+The first proposal excused any two outages that overlap for that long. That would have covered a slow restart of all nodes, which is the fault that tests P5 best.
+`LostCopies` therefore ignores the time of a coordinator outage. A second reader found that the union of all listings let a former holder and its replacement excuse a rerun, so
+both machines must now be in one listing. Any two machines still count for an output that no listing has shown.
+
+A shell that calls `exec` under gdb runs again, as documented. The checker accepts that only if the session began before the attempt's first heartbeat.
