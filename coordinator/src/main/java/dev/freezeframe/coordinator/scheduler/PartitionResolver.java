@@ -26,6 +26,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves attempts that wait for a worker to which theirs cannot connect. It avoids each isolated
@@ -33,6 +35,7 @@ import java.util.stream.Stream;
  * opens. An attempt is restarted only if a worker that is not avoided could run it.
  */
 final class PartitionResolver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionResolver.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** A cycle of channels may fit only where it was. The run then waits for the partition's end. */
@@ -246,6 +249,12 @@ final class PartitionResolver {
       if (RunStates.isRunning(run.getHeader())
           && run.isCurrent(next.getKey(), TaskState.Phase.ASSIGNED)) {
         isRestartInFlight = true;
+        LOGGER
+            .atWarn()
+            .addKeyValue("run", run.getId())
+            .addKeyValue("task", run.getGraph().getTaskName(move.task()))
+            .addKeyValue("reason", move.reason())
+            .log("restarting a task because of a partition");
         proposals.propose(
             Scheduler.createRestart(run, move.task(), move.reason()),
             () -> {
