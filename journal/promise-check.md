@@ -440,7 +440,7 @@ Every kind runs the same task program, so all existing checks apply to it. CI ru
 | Fault | Frequency |
 | --- | --- |
 | A gdb session that was cut off left a SIGINT pending. The task died after the resume, and its run failed. [Fixed](gdb-session.md). | 6 of 94 interrupted sessions, and none of 125 after the fix. Killing the client 15 to 450 ms into a session with `sleep` did not reproduce it in 30 tries. |
-| After a client had disconnected during `continue`, the task ran again because it "was in read, which a stop interrupts". The result was right. | 1 of those 125 |
+| After a client had disconnected during `continue`, the task ran again because it "was in read, which a stop interrupts". The result was right. It is not fixed: the documents now permit a rerun after a session that was cut off, and so does the checker. | 1 of those 125 |
 
 ### The rule for lost copies
 

@@ -47,6 +47,7 @@ final class DisturbedAttempts {
       Pattern.compile("(stopped|delayed)(?: (\\d+) times)? for (\\d+)\\.(\\d{3}) s[a-z ]*, and .+");
 
   private static final String UNCONFIRMED_STOP = "because one of its threads did not stop";
+  private static final String INTERRUPTED_CALL = "which a stop interrupts";
   private static final String TRACED_EXEC = "cannot be stopped: it has a tracer";
 
   private final RunRecords run;
@@ -105,7 +106,7 @@ final class DisturbedAttempts {
   }
 
   private boolean namesRealStop(DisturbanceReport report, List<Attempt> attempts) {
-    if (report.reason().startsWith("gdb ")) {
+    if (report.reason().startsWith("gdb ") || report.reason().endsWith(INTERRUPTED_CALL)) {
       return attempts.stream().anyMatch(this::hadInterruptedGdb);
     }
     if (report.reason().endsWith(TRACED_EXEC)) {

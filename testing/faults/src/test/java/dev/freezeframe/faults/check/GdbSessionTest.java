@@ -56,6 +56,25 @@ class GdbSessionTest extends SampleHistoryFixture {
     expectViolation(PROGRESS, "no long stop explains");
   }
 
+  @Test
+  void acceptsInterruptedCallAfterInterruptedSession() throws IOException {
+    putInterruptedCall();
+    putSession("other", /* wasInterrupted= */ true);
+    expectNoViolation();
+  }
+
+  @Test
+  void detectsInterruptedCallAfterCompletedSession() throws IOException {
+    putInterruptedCall();
+    putSession("other", /* wasInterrupted= */ false);
+    expectViolation(PROGRESS, "no long stop explains");
+  }
+
+  private void putInterruptedCall() {
+    String reason = "stopped for 0.502 s, and task (PID 7) was in read, which a stop interrupts";
+    history.events.put("report", new DisturbanceReport(SampleHistory.RUN, "other", 1, reason));
+  }
+
   private void putExecReport() {
     putSession("other", /* wasInterrupted= */ false);
     String reason = "stopped for 0.000 s, and the clocks of sh cannot be stopped: it has a tracer";
