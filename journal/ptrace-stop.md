@@ -18,7 +18,7 @@ processes each took 18 s, and discarded them and a bystander. A thread in uninte
 | Finding children | Read the lists at once, and again after the traps | `PTRACE_O_TRACEFORK` misses a fork that has already begun. Waiting for each level costs a scheduling round per level. |
 | Priorities | Raised after 1 ms without a trap | Raising them always costs six system calls per thread. |
 
-The old freezer signaled process groups to catch a chain of forks. A seize catches up without that, in a test whose C processes do nothing
+The old freezer signaled process groups to catch a chain of forks. A seize [nearly always](#a-chain-of-forks-did-outrun-the-seizes) catches up without that, in a test whose C processes do nothing
 but fork and exit. Group signals remain only for a lapsed lease, where a starved thread can be in the middle of a fork.
 
 ## Decisions at the edges
@@ -122,3 +122,18 @@ release of a write lock. That fits the machine-wide `tasklist_lock`, which every
 Lengthening the first wait for a trap with the number of concurrent stops was tried, to save the rounds that only raise priorities. It could not be judged:
 five of the six runs, on both sides, ended in a pause that was still partial after 2 s. In each, the missing tasks were in their second to fifth attempt,
 so the graph was being rerun. The change was dropped, and the comparison has to be repeated once pauses and held calls discard nothing.
+
+## A chain of forks did outrun the seizes
+
+`FreezerTest#stopsChainOfForksWithoutDelays` once found 1,728 stopped processes, where it allows 1,000. A process that is seized inside `fork` still gets its child, which runs. The stop ends only when a seize
+precedes that child's own `fork`, and every round that misses leaves one more process held.
+
+| Setting, without namespaces unless stated | Most processes in a stop |
+| --- | --- |
+| The chain alone, stopped by a group signal | 5 |
+| An interpreted JVM, or one or two cores, both modes | At most 40. A slow tracer lets the parents exit. |
+| Six JVMs on eight cores, 26,000 stops, both modes | At most 40 |
+| One warm JVM without `CAP_SYS_NICE`, on mostly idle cores, up to 9,000 stops | 206, and over 100 in a dozen stops |
+| The same, with a SIGSTOP to the group from the 33rd round that finds a new process, both modes | 52 |
+
+The first guess, that load causes it, was wrong: it needs a fast tracer and idle cores. The signal can disturb a task that sees it, which costs less than a freeze without a bound.

@@ -44,6 +44,7 @@ final class ProcessTree {
   private final SequencedMap<Integer, TrackedProcess> processesByPid = new LinkedHashMap<>();
 
   private final Deque<TrackedProcess> newProcesses = new ArrayDeque<>();
+  private final List<Integer> lastFoundPids = new ArrayList<>();
   private boolean changed;
 
   /** The processes that match {@code isLeftToDebugger} are found, but not seized. */
@@ -67,8 +68,14 @@ final class ProcessTree {
     return Optional.ofNullable(processesByPid.get(pid));
   }
 
+  /** Returns the processes that the last scan has added, unless they were gone by its end. */
+  List<Integer> listLastFoundPids() {
+    return lastFoundPids.stream().filter(processesByPid::containsKey).toList();
+  }
+
   /** Returns whether a thread or process has appeared or disappeared since the last scan. */
   boolean scanTree() throws IOException {
+    lastFoundPids.clear();
     for (TrackedProcess process : new ArrayList<>(getProcesses().reversed())) {
       if (!process.settled) {
         scanProcess(process);
@@ -119,6 +126,7 @@ final class ProcessTree {
         var process = new TrackedProcess(pid, parent);
         processesByPid.put(pid, process);
         newProcesses.push(process);
+        lastFoundPids.add(pid);
         changed = true;
       }
     }

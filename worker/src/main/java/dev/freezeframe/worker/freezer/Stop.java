@@ -41,6 +41,8 @@ final class Stop {
 
   private static final Duration MAX_BUSY_PERIOD = Duration.ofSeconds(1);
 
+  private static final int MAX_GENERATION_COUNT = 32;
+
   /** The result of a round. */
   enum Progress {
     /** No thread can execute. */
@@ -61,6 +63,10 @@ final class Stop {
   private final StopHooks hooks;
   private final List<BlockedCall> blockedCalls = new ArrayList<>();
   private volatile Optional<TaskThread> uninterruptibleThread = Optional.empty();
+
+  /** The number of rounds that have found a new process. */
+  private int generationCount;
+
   private boolean scanned;
   private boolean needsPolling;
   private boolean continuedThreadFound;
@@ -127,6 +133,7 @@ final class Stop {
     boolean waited = waitForTraps();
     boolean stopped = examineThreads();
     if (tree.scanTree()) {
+      stopChainsOfForks();
       // A process that procfs hides from the worker looks like a change in every scan.
       return waited || System.nanoTime() - startNanos < MAX_BUSY_PERIOD.toNanos()
           ? Progress.ADVANCING
@@ -136,6 +143,22 @@ final class Stop {
       return Progress.STOPPED;
     }
     return waited || !needsPolling ? Progress.ADVANCING : Progress.POLLING;
+  }
+
+  /**
+   * A process that is seized inside a fork still gets its child, so a chain of forks can stay one
+   * generation ahead for good. Only a signal to the group reaches that child, and the task may
+   * notice it.
+   */
+  private void stopChainsOfForks() {
+    List<Integer> pids = tree.listLastFoundPids();
+    if (!pids.isEmpty() && ++generationCount > MAX_GENERATION_COUNT) {
+      pids.stream()
+          .map(ProcessTable::readGroupId)
+          .filter(groupId -> groupId > 0)
+          .distinct()
+          .forEach(fallback::tryStopGroup);
+    }
   }
 
   /**
