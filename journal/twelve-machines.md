@@ -92,3 +92,5 @@ Clearing new pages of the page cache was the largest item. **Next question:** wh
 
 These machines return free pages to their host after 2 s. **So touching the memory beforehand, as all earlier runs did, is undone for the most part:** the next 4 GiB were cheap, and the rest was not.
 A machine that has been building for a while has a full page cache. **Next question:** what does the build take on such machines?
+
+**Next question:** the kernel's background write-back writes most private copies of inputs. Do higher dirty limits, or an earlier deletion of the copies, avoid that?
