@@ -74,3 +74,8 @@ What could still be gained is the relay's hop, the worker's handoffs between thr
 
 **No attempt was discarded for a pause**, neither after the freeze of 30 s nor by the 297 others; the first table had 1,757 after 2.4 s. The second build ran 106 tasks again: one restart, moves, and six attempts
 that found their worker's disk full. It began seconds after the first build was deleted, whose blobs had presumably not been collected yet.
+
+## The last run of the round
+
+**Question.** What do the build, its tail and the freeze take after the changes to the scheduler and the stop, also with 30,000 live tasks? Does the build verify with 1% slow machines and 5% destroyed, and what does that cost?
+Twelve machines have no tail, and a p99 over the slowest of 496 machines cannot be measured on fewer.
