@@ -74,3 +74,46 @@ A worker that forwarded a blob while it was still receiving it sent no MAC, so i
 | After | 156, 145 | 351, 326 |
 
 One hash remains, the producer's. The time until the last consumer started did not change. In the nightly only the libraries and some links' outputs travel this way.
+
+## On separate machines
+
+**Wrong guess:** that the network explains the gap. In `perf` profiles of commit 69ac3ce9 on [twelve machines](twelve-machines.md), the sockets took 5 to 7% of the workers' time. The second candidate was right:
+these machines return free pages to their host within seconds, and a write into such a page costs 2.5 s per GB instead of 0.3. A page cache that is full of an earlier file, as on a machine that has been building, recycles its pages.
+
+| Share of the workers' samples on one machine; the first column covers its busiest 55 s | Memory touched once | Page cache filled |
+| --- | --- | --- |
+| Clearing new pages | 38% | 12% |
+| The rest of the writes, and the reads | 12% | 12% |
+| SHA-256 and the MAC | 10% | 15% |
+| Netty's Java code under C1, and the copy into a frame | 10% | 12% |
+| The cipher | 5% | 7% |
+| Sockets | 5% | 7% |
+| The JIT compiler | 3% | 7% |
+| CPU s per GB of output, all twelve | 12.8, 14.0 | 9.7, 10.0, 10.7 |
+
+Each variant ran once on 72 GB with a filled cache, on a throwaway branch. One machine had a slow disk, so some attempts moved, and the wall times say little. The unchanged code took 85 to 99 s.
+
+| Variant | Build, s | User, s per GB | System | Written over output | Read, GB |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 99.1 | 5.3 | 4.3 | 3.4 | 5 |
+| Idle copies of hot inputs expire after 2 s instead of a minute, and data connections use Reno, which needs no pacing timer | 90.6 | 5.4 | 4.5 | 3.3 | 8 |
+| That expiry; an unshared input's pages are dropped behind its copy, which can then reuse them; final outputs are dropped at once | 108.7 | 5.5 | 4.9 | 3.5 | 13 |
+| Large copies of inputs are deleted at the command's end instead of after the commit | 97.7 | 5.7 | 4.7 | 3.1 | 13 |
+| Unchanged, with `vm.dirty_background_ratio=40` and `vm.dirty_ratio=60` | 90.5 | 5.2 | 4.4 | **2.3** | 14 |
+
+**No change of the code gained anything, so none was kept.** The variants were not timed alone, nor on a cache that is not full, where the second should matter most. Dropping replicas as they arrive was built, and not timed.
+
+**What stands in the way of 8 s per GB** is that no item exceeds 15% with a filled cache, and 2 s have to go. It would take both of the following, neither of which is a local change:
+
+- `O_DIRECT` in units of 1 MiB for received files, and no private copies of inputs. That removes most of the first two rows, up to 2 s. Frames have 256 KiB, at which size it costs as much as the page cache.
+- TLS without Netty's Java code for each record of 16 KiB, about 1 s.
+
+One worker per machine instead of four would also compile the same methods only once, and need no verified links between stores. That was not measured.
+
+## The written bytes
+
+Of the 234 GB that the twelve machines wrote for 72 GB of output, 144 are the two durable copies and about 21 are fetched inputs. The other 69 are private copies of inputs, of which the tasks get about 94.
+They live for seconds, but the kernel starts to write the oldest dirty files once those take 10% of the memory, 1.4 GB here. The copies of one link nearly reach that, so neither shorter lifetimes nor fewer idle copies help.
+
+**With that limit at 40% the machines wrote 2.3 times the output, and the required 2.7 is met. With the kernel's default it is missed.** The store starts its own write-back, so no receipt waits longer.
+The worker does not change the limit itself, because that needs root and affects every program of the machine. Copies on a tmpfs would never be written, but a task could not rename one to an output.

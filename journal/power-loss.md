@@ -23,3 +23,8 @@ builds. That was an error of the setup.
 
 The workers discarded 387 corrupt blobs after their power losses. A fetched input is not synced, so that is expected, and each was found by the verification of a read. The log does not say whether a blob was pinned,
 so this run shows only that no artifact was lost, not that every counted copy survived.
+
+## A refused `syncfs`
+
+A review noted that any error of `syncfs`, also a refusal by a seccomp filter, counts as a failed write-back, so such a worker loses every attempt. That stays: without the call, the worker cannot know
+whether a task has read zeros. No result is wrong, and the tasks run elsewhere.

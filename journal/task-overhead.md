@@ -113,3 +113,37 @@ thread and the data connections. Not built:
 
 - Parent threads that are reused. Their private descriptor table is what kills a dead worker's tasks.
 - Fetching the inputs of a task that is not queued before a slot is free. Queued attempts already prepare their files while they wait.
+
+## What stands in the way
+
+**Trivial tasks.** Ray spends 3.8 ms of CPU time on a task, everything included. `perf` on eight shared cores, in the second round of `benchmarks/overhead tasks 5000` at commit 69ac3ce9:
+
+| CPU ms per task | |
+| --- | --- |
+| The workers | 4.0 |
+| Of that, the sandbox's threads; saving on both workers | 1.2; 1.2 |
+| The coordinators, two thirds of it JIT compilation | 2.3 |
+| The client's `submit` and `wait` | 0.8 |
+| The sandbox's PID 1; its namespaces and mounts before the `exec` | 0.8; 0.7 |
+| A bare `sh`, with `xargs` | 1.2 |
+
+The sandbox and the shell alone take about as much as Ray's whole task, and Ray neither isolates nor saves. Parity needs sandboxes that successive tasks share, and saves that need no stream for each task.
+
+Each attempt read `/proc/vmstat` twice, for OOM kills and for the disk's writes, which was 4.7% of the workers' samples. Attempts now share those reads. **The gain is within the noise**: in three alternating
+runs on an idle machine the workers took 5.8, 5.7 and 5.9 ms before, and 5.5, 6.4 and 6.8 ms after, the last while the host withheld CPU time. The next items are no larger: the contexts of `CallChain` 4%,
+the lookups of hidden paths and toolchains about 5%, and restoring the scratch directory 2.5%.
+
+**A hop.** 1.5 times Ray is 6.5 ms. Medians from timestamps in the workers, in the third chain of 400 on eight shared cores:
+
+| Step | ms |
+| --- | --- |
+| Reporting, one commit, and the assignment | 2.2 |
+| The call for the specification, with about a dozen handoffs between threads | 1.0 |
+| The input and the socket | 0.6 |
+| The sandbox | 1.8 |
+| The command, and the check of its end | 1.1 |
+| Hashing and storing the output | 0.5 |
+| The replica, and both fsyncs | 1.1 |
+| Sum | 8.4 |
+
+These steps run one after the other, and none has 2 ms to give. The successor's specification and sandbox would have to be prepared during its producer's command, which needs an assignment that may be taken back.
