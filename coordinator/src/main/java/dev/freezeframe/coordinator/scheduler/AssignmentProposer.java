@@ -79,7 +79,7 @@ final class AssignmentProposer {
   /** The worker does not need the attempt yet, so its assignment may share a later commit. */
   void queueTask(RunSchedule schedule, int task, WorkerId worker) {
     schedule.reserveCapacity(task, worker);
-    long milliCpus = schedule.getUsage(task, worker).milliCpus();
+    long milliCpus = schedule.reservations.getUsage(task, worker).milliCpus();
     workers.changeUncommittedQueue(worker, milliCpus);
     uncommittedCount++;
     proposals.deferRecord(

@@ -78,7 +78,7 @@ final class DeadlockResolver {
           schedule,
           queue,
           MemoryPacking.countRequirements(group.stream().map(schedule::getRequirements)),
-          schedule.countPoolTasks(group.stream()));
+          schedule.limits.countPoolTasks(group.stream()));
     }
   }
 
@@ -99,7 +99,8 @@ final class DeadlockResolver {
     }
 
     PoolOccupancy getPools(RunSchedule schedule) {
-      return poolsByRun.computeIfAbsent(schedule, _ -> schedule.countPoolTasks(Stream.empty()));
+      return poolsByRun.computeIfAbsent(
+          schedule, _ -> schedule.limits.countPoolTasks(Stream.empty()));
     }
 
     Optional<Requirements> findOverflow(Demand demand, List<WorkerDescriptor> workers) {
@@ -221,7 +222,12 @@ final class DeadlockResolver {
     List<Receiver> polling = new ArrayList<>(receivers);
     polling.removeIf(
         receiver ->
-            receiver.schedule().getUsage(receiver.task(), receiver.worker()).milliCpus() == 0);
+            receiver
+                    .schedule()
+                    .reservations
+                    .getUsage(receiver.task(), receiver.worker())
+                    .milliCpus()
+                == 0);
     if (polling.isEmpty()) {
       return false;
     }
@@ -241,7 +247,7 @@ final class DeadlockResolver {
   }
 
   private boolean lacksCpus(Demand demand) {
-    return demand.schedule().isQuotaExhausted(demand.queue().requirements)
+    return demand.schedule().limits.isQuotaExhausted(demand.queue().requirements)
         || pool.findWorker(demand.queue().requirements, WorkerPool.Scope.AVAILABLE).isEmpty();
   }
 

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  */
 final class FairQueue {
   private static final Comparator<RunSchedule> RUN_ORDER =
-      Comparator.comparingLong(RunSchedule::getChargedMilliCpus)
+      Comparator.<RunSchedule>comparingLong(schedule -> schedule.reservations.getChargedMilliCpus())
           .thenComparingLong(schedule -> schedule.getRun().getHeader().getNumber());
 
   /** A turn changes the CPUs of only one user, whose queue is outside the heap meanwhile. */

@@ -229,7 +229,7 @@ final class LateAttempts {
   }
 
   private void replaceAttempts(BiPredicate<TaskKey, LiveAttempt> filter) {
-    if (lateAttempts.isEmpty() || !workers.hasFreeCapacity()) {
+    if (lateAttempts.isEmpty() || !workers.candidates.hasFreeCapacity()) {
       return;
     }
     Set<Requirements> unmetRequirements = new HashSet<>();
@@ -246,10 +246,10 @@ final class LateAttempts {
     RunSchedule schedule = key.schedule();
     int task = key.task();
     if (attempt == null
-        || !workers.hasFreeCapacity()
+        || !workers.candidates.hasFreeCapacity()
         || schedule.isProposed(task)
         || unmetRequirements.contains(schedule.getRequirements(task))
-        || schedule.getExtraReservationCount()
+        || schedule.reservations.getExtraReservationCount()
             >= Math.ceilDiv(workers.getSlotCount(), SLOTS_PER_EXTRA_RESERVATION)) {
       return;
     }
@@ -279,7 +279,7 @@ final class LateAttempts {
         .addKeyValue("remaining_ms", Math.round(attempt.progress.estimateRemainingMs()))
         .addKeyValue("rerun_ms", Math.round(attempt.progress.estimateRerunMs()))
         .log("{} a late attempt", remedy == Remedy.MOVE ? "moving" : "duplicating");
-    schedule.reserveExtraCapacity(task, target.get());
+    schedule.reservations.reserveExtraCapacity(task, target.get());
     proposer.proposeRecord(schedule, task, createRecord(key, remedy, target.get()));
   }
 
@@ -305,7 +305,7 @@ final class LateAttempts {
       return Remedy.NONE;
     }
     if (SpeculationManager.canDuplicateAttempt(run, task)
-        && !key.schedule().isAtLimit(key.schedule().getRequirements(task))
+        && !key.schedule().limits.isAtLimit(key.schedule().getRequirements(task))
         // Its success would discard their work, so it would cost as much as a move.
         && SpeculationManager.listEarlyConsumers(run, task).isEmpty()) {
       return Remedy.DUPLICATE;
@@ -348,7 +348,7 @@ final class LateAttempts {
       if (!TaskStates.hasStarted(state)) {
         continue;
       }
-      if (!key.schedule().isWaitingReceiver(receiver)
+      if (!key.schedule().reservations.isWaitingReceiver(receiver)
           || !SpeculationManager.canReplaceAttempt(run, receiver)
           || run.getGraph().getTask(receiver).getReceiversCount() > 0) {
         return Double.POSITIVE_INFINITY;
@@ -362,7 +362,7 @@ final class LateAttempts {
    * An early start stays in SAVING_OUTPUTS until its producers have succeeded, which is no delay.
    */
   private static ActivityReport.Activity getActivity(TaskKey key) {
-    ActivityReport.Activity activity = key.schedule().getActivity(key.task());
+    ActivityReport.Activity activity = key.schedule().reservations.getActivity(key.task());
     return activity == ActivityReport.Activity.SAVING_OUTPUTS
             && key.getRun().hasUncommittedInputs(key.task())
         ? ActivityReport.Activity.WAITING_FOR_SLOT

@@ -161,7 +161,7 @@ final class PartitionResolver {
   }
 
   private Optional<Move> findMove(RunSchedule schedule, int task, WorkerId worker) {
-    Activity activity = schedule.getActivity(task);
+    Activity activity = schedule.reservations.getActivity(task);
     boolean isReceiving = activity == Activity.RECEIVING || activity == Activity.POLLING;
     if (isolatedWorkers.contains(worker)
         && (isReceiving

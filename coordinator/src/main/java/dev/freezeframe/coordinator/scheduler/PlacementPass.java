@@ -33,7 +33,7 @@ final class PlacementPass {
       this.schedule = schedule;
       this.queues = new ArrayDeque<>(schedule.getQueues());
       if (schedule.earlyStarts.hasOutputs()) {
-        earlyWorkers.addAll(workers.listWorkersWithIncreasedCapacity());
+        earlyWorkers.addAll(workers.candidates.listWorkersWithIncreasedCapacity());
       }
     }
 
@@ -118,7 +118,7 @@ final class PlacementPass {
     for (RunSchedule schedule : schedules) {
       RunHeader header = schedule.getRun().getHeader();
       if (RunStates.isRunning(header)) {
-        schedule.setHoldsCpus(true);
+        schedule.reservations.setHoldsCpus(true);
         schedule
             .listAbandonments()
             .forEach(abandoned -> assignments.proposeAbandonment(schedule, abandoned));
@@ -133,7 +133,7 @@ final class PlacementPass {
     claims.releaseOutrankedClaims(readyRuns);
     claims.placeClaimants(placer::placeChosenTask);
     readyRuns.removeIf(schedule -> !schedule.hasReadyTasks());
-    if (workers.hasFreeCapacity() && !placeInTurns(readyRuns)) {
+    if (workers.candidates.hasFreeCapacity() && !placeInTurns(readyRuns)) {
       return;
     }
     loans.placeStarvedRuns(readyRuns);
@@ -142,7 +142,7 @@ final class PlacementPass {
     if (workers.hasSlowMachines()) {
       schedules.forEach(placer::fillSlowWorkers);
     }
-    workers.clearCapacityChanges();
+    workers.candidates.clearCapacityChanges();
     // Queued attempts would take the slots that another run's fair share needs.
     List<RunSchedule> running =
         schedules.stream()
@@ -163,12 +163,14 @@ final class PlacementPass {
     Map<RunSchedule, Candidate> candidates = new HashMap<>();
     FairQueue.giveTurns(
         readyRuns,
-        () -> workers.hasFreeCapacity() && !assignments.isThrottled(),
+        () -> workers.candidates.hasFreeCapacity() && !assignments.isThrottled(),
         schedule -> {
           Candidate candidate = candidates.computeIfAbsent(schedule, Candidate::new);
           candidate.takeTurn();
           return !candidate.queues.isEmpty();
         });
-    return readyRuns.isEmpty() || !workers.hasFreeCapacity() || !assignments.isThrottled();
+    return readyRuns.isEmpty()
+        || !workers.candidates.hasFreeCapacity()
+        || !assignments.isThrottled();
   }
 }

@@ -90,7 +90,7 @@ final class RetryPlacement {
                 && !(wasMoved && slowMachines.isSuspected(machine))
                 && !(isolated && isolatedTasks.containsValue(machine));
     queue.addRetry(task, filter);
-    workers.markAllCapacitiesIncreased();
+    workers.candidates.markAllCapacitiesIncreased();
     scheduleTimeout(queue, task, filter, avoided, 0);
     return true;
   }
@@ -151,7 +151,7 @@ final class RetryPlacement {
             // Only this avoidance goes on, since the other rules may exclude all that it leaves.
             ReadyQueue.MachineFilter extended = machine -> !avoided.contains(machine);
             queue.addRetry(task, extended);
-            workers.markAllCapacitiesIncreased();
+            workers.candidates.markAllCapacitiesIncreased();
             scheduleTimeout(queue, task, extended, avoided, extensionCount + 1);
           } else {
             queue.liftRestriction(task);

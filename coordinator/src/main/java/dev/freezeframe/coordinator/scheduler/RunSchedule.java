@@ -2,7 +2,6 @@ package dev.freezeframe.coordinator.scheduler;
 
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
-import dev.freezeframe.coordinator.state.SnapshotList;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.ActivityReport;
 import dev.freezeframe.protocol.Incarnation;
@@ -26,7 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One unfinished run's ready tasks, and the capacity that its assigned and proposed attempts take.
+ * Keeps one unfinished run's ready queues, {@link RunReservations} and {@link RunLimits} in line
+ * with its replicated state.
  */
 final class RunSchedule {
   /** An attempt can be queued behind long ones, so the other workers need work for that long. */
@@ -37,8 +37,8 @@ final class RunSchedule {
     void schedule(Duration delay, Runnable action);
   }
 
-  private record Reservation(WorkerId worker, WorkerPool.Usage usage) {}
-
+  final RunReservations reservations;
+  final RunLimits limits;
   final PlacementPlan placementPlan;
   final EarlyStarts earlyStarts;
   final WaitGraph waitGraph;
@@ -68,16 +68,9 @@ final class RunSchedule {
   private final Comparator<Integer> priorityOrder;
   private final Map<Requirements, ReadyQueue> queues = new LinkedHashMap<>();
 
-  private final Map<Integer, Reservation> reservations = new LinkedHashMap<>();
-
-  /** For a task's duplicate, or for the next attempt of a task that is being moved. */
-  private final Map<Integer, Reservation> extraReservations = new HashMap<>();
-
   /** By task. A worker does not repeat its report when a duplicate is promoted. */
   private final Map<Integer, ActivityReport> duplicateActivities = new HashMap<>();
 
-  private PoolOccupancy poolOccupancy;
-  private final SnapshotList<ActivityReport.Activity> activities = new SnapshotList<>(List.of());
   private final BitSet proposedTasks = new BitSet();
 
   /** At least the tasks in {@link #queues}, where a search costs many cache misses. */
@@ -86,23 +79,13 @@ final class RunSchedule {
   /** The tasks whose queue entries await {@link #synchronizeSlice}. */
   private final BitSet outdatedTasks = new BitSet();
 
-  /** Tasks whose superseded attempt may still execute, and so keeps its pool slot and job slot. */
-  private final BitSet unreapedTasks = new BitSet();
-
-  /** Polling attempts that have given back their CPU slots. */
-  private final BitSet yieldingTasks = new BitSet();
-
   /** The {@link #enqueuedTasks} that have had an attempt before. */
   private final BitSet enqueuedReruns = new BitSet();
 
   /** Ready tasks that are to fail instead of being placed. */
   private final Map<Integer, TaskAbandoned> abandonments = new LinkedHashMap<>();
 
-  private boolean holdsCpus;
   private boolean isClosed;
-  private long usedMilliCpus;
-  private long claimedMilliCpus;
-  private long reservedMemoryBytes;
 
   RunSchedule(
       Run run,
@@ -127,21 +110,19 @@ final class RunSchedule {
         run.getGraph().hasSharedWorkspace()
             ? ShortTasks.createForNinjaBuild()
             : ShortTasks.createForWorkflow(task -> run.getGraph().getTaskName(task));
-    this.poolOccupancy = countPoolTasks(Stream.empty());
+    this.reservations = new RunReservations(run, user, workers);
+    this.limits = new RunLimits(run, user, reservations);
     this.priorityOrder = ReadyQueue.createPriorityOrder(this::getPriority);
-    this.holdsCpus = RunStates.isRunning(run.getHeader());
     synchronizeGraph();
   }
 
   /** Updates the schedule for the tasks and dependencies that were added to the graph. */
   void synchronizeGraph() {
     int taskCount = run.getGraph().getTaskCount();
-    activities.addCopies(taskCount - activities.size(), ActivityReport.Activity.FETCHING_INPUTS);
+    reservations.extendActivities(taskCount);
     waitGraph.clearComponents();
     pendingWork.clearTasks();
-    poolOccupancy =
-        countPoolTasks(
-            Stream.concat(reservations.keySet().stream(), unreapedTasks.stream().boxed()));
+    limits.recountPools();
     if (taskCount <= maxTasksPerStep) {
       IntStream.range(0, taskCount).forEach(this::synchronizeTask);
     } else {
@@ -173,7 +154,7 @@ final class RunSchedule {
   }
 
   void appendTask(int task) {
-    activities.add(ActivityReport.Activity.FETCHING_INPUTS);
+    reservations.extendActivities(task + 1);
     synchronizeTask(task);
   }
 
@@ -183,20 +164,6 @@ final class RunSchedule {
 
   Run getRun() {
     return run;
-  }
-
-  /** Returns the CPUs that count toward the run's fair share. */
-  long getChargedMilliCpus() {
-    return usedMilliCpus + claimedMilliCpus;
-  }
-
-  long getReservedMemoryBytes() {
-    return reservedMemoryBytes;
-  }
-
-  void changeClaimCount(ReadyQueue queue, long change) {
-    claimedMilliCpus += change * queue.requirements.getMilliCpus();
-    user.changeClaimedMilliCpus(change * queue.requirements.getMilliCpus());
   }
 
   Requirements getRequirements(int task) {
@@ -227,15 +194,11 @@ final class RunSchedule {
       releaseCapacity(task);
     }
     if (state.hasDuplicate()) {
-      reserveExtraCapacity(task, WorkerId.of(state.getDuplicate().getWorker()));
-    } else if (!extraReservations.isEmpty() && !state.hasUnreaped()) {
-      releaseExtraCapacity(task);
+      reservations.reserveExtraCapacity(task, WorkerId.of(state.getDuplicate().getWorker()));
+    } else if (reservations.getExtraReservationCount() > 0 && !state.hasUnreaped()) {
+      reservations.releaseExtraCapacity(task);
     }
-    boolean isUnreaped = state.hasUnreaped() && !reservations.containsKey(task);
-    if (isUnreaped != unreapedTasks.get(task)) {
-      unreapedTasks.set(task, isUnreaped);
-      poolOccupancy.changeCount(getRequirements(task), isUnreaped ? 1 : -1);
-    }
+    limits.setUnreaped(task, state.hasUnreaped() && reservations.findWorker(task).isEmpty());
     if (run.isReady(task) && !deferral.isDeferred(task)) {
       enqueueTask(task);
     } else {
@@ -304,116 +267,39 @@ final class RunSchedule {
 
   /** Creates the task's reservation, or adjusts it to what the task needs now. */
   void reserveCapacity(int task, WorkerId worker) {
-    Reservation previous = reservations.get(task);
-    if (previous == null || !previous.worker().equals(worker)) {
+    if (!reservations.findWorker(task).equals(Optional.of(worker))) {
       releaseCapacity(task);
-      previous = new Reservation(worker, WorkerPool.Usage.NONE);
-      poolOccupancy.changeCount(getRequirements(task), 1);
+      limits.changePoolCount(task, 1);
       shortTasks.setAssigned(task, true);
       retries.onReserved(run, task, worker);
     }
-    WorkerPool.Usage usage = computeUsage(task, worker);
-    reservations.put(task, new Reservation(worker, usage));
-    changeUsage(previous, usage);
-  }
-
-  /** Lasts while the task has a duplicate, a proposal or a superseded attempt to wait for. */
-  void reserveExtraCapacity(int task, WorkerId worker) {
-    Reservation next =
-        new Reservation(
-            worker,
-            new WorkerPool.Usage(
-                holdsCpus ? getMilliCpus(task, worker) : 0,
-                getRequirements(task).getMemoryBytes(),
-                0));
-    if (!next.equals(extraReservations.get(task))) {
-      releaseExtraCapacity(task);
-      extraReservations.put(task, next);
-      changeUsage(new Reservation(worker, WorkerPool.Usage.NONE), next.usage());
-    }
-  }
-
-  private void releaseExtraCapacity(int task) {
-    Reservation reservation = extraReservations.remove(task);
-    if (reservation != null) {
-      changeUsage(reservation, WorkerPool.Usage.NONE);
-    }
-  }
-
-  int getExtraReservationCount() {
-    return extraReservations.size();
+    reservations.putReservation(task, worker);
   }
 
   boolean isProposed(int task) {
     return proposedTasks.get(task);
   }
 
-  WorkerPool.Usage getUsage(int task, WorkerId worker) {
-    Reservation reservation = reservations.get(task);
-    if (reservation == null || !reservation.worker().equals(worker)) {
-      reservation = extraReservations.get(task);
-    }
-    return reservation != null && reservation.worker().equals(worker)
-        ? reservation.usage()
-        : WorkerPool.Usage.NONE;
-  }
-
   void releaseCapacity(int task) {
-    Reservation reservation = reservations.remove(task);
-    if (reservation != null) {
-      changeUsage(reservation, WorkerPool.Usage.NONE);
-      poolOccupancy.changeCount(getRequirements(task), -1);
+    Optional<WorkerId> worker = reservations.removeReservation(task);
+    if (worker.isPresent()) {
+      limits.changePoolCount(task, -1);
       shortTasks.setAssigned(task, false);
       retries.onReleased(run, task);
-      lateAttempts.removeAttempt(this, task, reservation.worker());
-      yieldingTasks.clear(task);
-      activities.set(task, ActivityReport.Activity.FETCHING_INPUTS);
+      lateAttempts.removeAttempt(this, task, worker.get());
+      reservations.setActivity(task, ActivityReport.Activity.FETCHING_INPUTS);
     }
   }
 
   /** Gives up all capacity for good. A restart that revives the run gets a new schedule. */
   void close() {
     isClosed = true;
-    List.copyOf(reservations.keySet()).forEach(this::releaseCapacity);
-    List.copyOf(extraReservations.keySet()).forEach(this::releaseExtraCapacity);
-  }
-
-  private void changeUsage(Reservation reservation, WorkerPool.Usage usage) {
-    long change = usage.milliCpus() - reservation.usage().milliCpus();
-    usedMilliCpus += change;
-    user.changeUsedMilliCpus(change);
-    reservedMemoryBytes += usage.memoryBytes() - reservation.usage().memoryBytes();
-    workers.changeUsage(reservation.worker(), reservation.usage(), usage);
-  }
-
-  private long getMilliCpus(int task, WorkerId worker) {
-    long milliCpus = getRequirements(task).getMilliCpus();
-    return run.getGraph().hasSharedWorkspace()
-        ? workers.scaleEdgeMilliCpus(worker, milliCpus)
-        : milliCpus;
-  }
-
-  private WorkerPool.Usage computeUsage(int task, WorkerId worker) {
-    Requirements requirements = getRequirements(task);
-    long milliCpus = getMilliCpus(task, worker);
-    ActivityReport.Activity activity = activities.get(task);
-    boolean saving = activity == ActivityReport.Activity.SAVING_OUTPUTS;
-    boolean computing =
-        !saving && activity != ActivityReport.Activity.RECEIVING && !yieldingTasks.get(task);
-    boolean mayExecute = holdsCpus && !TaskStates.isSuspended(run.getTask(task));
-    return new WorkerPool.Usage(
-        mayExecute && computing ? milliCpus : 0,
-        requirements.getMemoryBytes(),
-        mayExecute && saving ? 1 : 0);
-  }
-
-  ActivityReport.Activity getActivity(int task) {
-    return activities.get(task);
+    List.copyOf(reservations.getTasks()).forEach(this::releaseCapacity);
+    reservations.releaseAllExtraCapacity();
   }
 
   void setActivity(int task, ActivityReport report) {
-    activities.set(task, report.getActivity());
-    yieldingTasks.clear(task);
+    reservations.setActivity(task, report.getActivity());
     synchronizeTask(task);
   }
 
@@ -423,27 +309,15 @@ final class RunSchedule {
 
   /** Gives back the attempt's CPU slots until its activity changes. */
   void yieldCpus(int task) {
-    yieldingTasks.set(task);
+    reservations.markYielding(task);
     synchronizeTask(task);
-  }
-
-  /**
-   * Gives back, or takes again, the CPU slots of all of the run's attempts. They keep their memory.
-   */
-  void setHoldsCpus(boolean holdsCpus) {
-    if (this.holdsCpus != holdsCpus) {
-      this.holdsCpus = holdsCpus;
-      reservations.forEach((task, reservation) -> reserveCapacity(task, reservation.worker()));
-      new HashMap<>(extraReservations)
-          .forEach((task, reservation) -> reserveExtraCapacity(task, reservation.worker()));
-    }
   }
 
   /** A paused run takes no part in passes, so it has missed which workers gained capacity. */
   void forgetFailedSearches() {
     queues.values().forEach(queue -> queue.waitingForCapacity = false);
     if (queues.values().stream().anyMatch(ReadyQueue::hasRestrictedTasks)) {
-      workers.markAllCapacitiesIncreased();
+      workers.candidates.markAllCapacitiesIncreased();
     }
   }
 
@@ -453,8 +327,8 @@ final class RunSchedule {
       return false;
     }
     long readyCount = queues.values().stream().mapToLong(ReadyQueue::getTaskCount).sum();
-    return readyCount > reservations.size()
-        && readyCount > MIN_READY_TASKS_PER_QUEUED * workers.getQueuedSlotCount();
+    return readyCount > reservations.getTasks().size()
+        && readyCount > MIN_READY_TASKS_PER_QUEUED * workers.candidates.getQueuedSlotCount();
   }
 
   /**
@@ -482,7 +356,7 @@ final class RunSchedule {
     return !proposedTasks.get(task)
         && !deferral.isDeferred(task)
         && !RetryPlacement.isRetry(run.getTask(task))
-        && !isAtLimit(getRequirements(task));
+        && !limits.isAtLimit(getRequirements(task));
   }
 
   boolean hasReadyTasks() {
@@ -496,62 +370,17 @@ final class RunSchedule {
         .toList();
   }
 
-  /** Returns whether a pool, the job limit or the user's quota keeps such a task from starting. */
-  boolean isAtLimit(Requirements requirements) {
-    return isPoolFull(requirements) || isQuotaExhausted(requirements);
-  }
-
-  boolean isQuotaExhausted(Requirements requirements) {
-    return user.countAdmittedTasks(requirements) == 0;
-  }
-
-  private boolean isPoolFull(Requirements requirements) {
-    return countFreePoolSlots(requirements) <= 0;
-  }
-
-  /** Returns whether the task's pool is full, and a superseded attempt has one of its slots. */
-  boolean awaitsUnreapedPoolSlot(Requirements requirements) {
-    return poolOccupancy.getFreeSlotCount(requirements) <= 0
-        && unreapedTasks.stream()
-            .anyMatch(task -> getRequirements(task).getPool().equals(requirements.getPool()));
-  }
-
-  /** The job limit acts as a pool that contains every task of the run. */
-  private int countFreePoolSlots(Requirements requirements) {
-    return Math.min(poolOccupancy.getFreeSlotCount(requirements), countFreeJobSlots());
-  }
-
-  private int countFreeJobSlots() {
-    int maxJobCount = run.getGraph().getPlan().getSettings().getMaxJobCount();
-    return maxJobCount > 0
-        ? maxJobCount - reservations.size() - extraReservations.size() - unreapedTasks.cardinality()
-        : Integer.MAX_VALUE;
-  }
-
-  PoolOccupancy countPoolTasks(Stream<Integer> tasks) {
-    return new PoolOccupancy(
-        run.getGraph().getPlan().getSettings().getPoolDepthsMap(),
-        tasks.map(this::getRequirements));
-  }
-
-  boolean hasPoolSlotsFor(List<Integer> tasks) {
-    return tasks.size() == 1
-        ? !isAtLimit(getRequirements(tasks.getFirst()))
-        : poolOccupancy.hasRoomFor(countPoolTasks(tasks.stream()))
-            && !isQuotaExhausted(getRequirements(tasks.getFirst()));
-  }
-
   /** Returns whether the queue has a task that waits neither for a pool nor for locality. */
   boolean lacksOnlyCapacity(ReadyQueue queue) {
     OptionalInt task = queue.findFirstUnrestrictedTask();
-    return task.isPresent() && hasPoolSlotsFor(getStartGroup(task.getAsInt()));
+    return task.isPresent() && limits.hasPoolSlotsFor(getStartGroup(task.getAsInt()));
   }
 
   /** Returns how many of the queue's tasks would start now if workers had the capacity. */
   int countStartableTasks(ReadyQueue queue) {
     return !isClosed && RunStates.isRunning(run.getHeader()) && !queue.isDeadlocked
         ? Math.clamp(
-            countFreePoolSlots(queue.requirements),
+            limits.countFreePoolSlots(queue.requirements),
             0,
             Math.min(queue.getTaskCount(), user.countAdmittedTasks(queue.requirements)))
         : 0;
@@ -585,18 +414,12 @@ final class RunSchedule {
 
   /** Returns the attempts that wait for a message, in {@code receive} or by polling. */
   Stream<DeadlockResolver.Receiver> getWaitingReceivers() {
-    return reservations.entrySet().stream()
-        .filter(entry -> isWaitingReceiver(entry.getKey()))
+    return reservations.getTasks().stream()
+        .filter(reservations::isWaitingReceiver)
         .map(
-            entry ->
-                new DeadlockResolver.Receiver(this, entry.getKey(), entry.getValue().worker()));
-  }
-
-  boolean isWaitingReceiver(int task) {
-    return switch (activities.get(task)) {
-      case RECEIVING, POLLING -> true;
-      default -> false;
-    };
+            task ->
+                new DeadlockResolver.Receiver(
+                    this, task, reservations.findWorker(task).orElseThrow()));
   }
 
   /**
@@ -606,7 +429,7 @@ final class RunSchedule {
    * @param receiversHoldMemory whether a waiting receiver of any run has reserved memory
    */
   boolean hasDelayedTask(BitSet tasks, BooleanSupplier receiversHoldMemory) {
-    return unreapedTasks.intersects(tasks)
+    return limits.hasUnreapedTask(tasks)
         || (enqueuedReruns.intersects(tasks) && !mayNeedTimeout(receiversHoldMemory))
         || queues.values().stream()
             .filter(queue -> !workers.hasMatchingWorker(queue.requirements))
@@ -615,18 +438,15 @@ final class RunSchedule {
 
   /** Returns whether all attempts wait for messages, and receivers hold what ready tasks need. */
   private boolean mayNeedTimeout(BooleanSupplier receiversHoldMemory) {
-    return reservations.keySet().stream()
-            .allMatch(task -> isWaitingReceiver(task) || TaskStates.isSuspended(run.getTask(task)))
-        && (queues.keySet().stream().anyMatch(needed -> isPoolFull(needed) || hasPoolHolder(needed))
+    return reservations.getTasks().stream()
+            .allMatch(
+                task ->
+                    reservations.isWaitingReceiver(task)
+                        || TaskStates.isSuspended(run.getTask(task)))
+        && (queues.keySet().stream()
+                .anyMatch(needed -> limits.isPoolFull(needed) || limits.hasPoolHolder(needed))
             || (queues.keySet().stream().anyMatch(needed -> needed.getMemoryBytes() > 0)
                 && receiversHoldMemory.getAsBoolean()));
-  }
-
-  /** A cycle may need more slots than a pool that is not full has left. */
-  private boolean hasPoolHolder(Requirements needed) {
-    return needed.hasPool()
-        && reservations.keySet().stream()
-            .anyMatch(task -> getRequirements(task).getPool().equals(needed.getPool()));
   }
 
   SchedulingView createView(Map<WorkerId, List<WorkerId>> unreachablePeers) {
@@ -642,7 +462,7 @@ final class RunSchedule {
     queues.forEach(
         (requirements, queue) -> startableCounts.put(requirements, countStartableTasks(queue)));
     return new SchedulingView(
-        activities.takeSnapshot(),
+        reservations.takeActivitySnapshot(),
         Collections.unmodifiableMap(blockingReasons),
         Collections.unmodifiableMap(startableCounts),
         ((BitSet) enqueuedTasks.clone())::get,
@@ -655,13 +475,13 @@ final class RunSchedule {
     if (!workers.hasMatchingWorker(requirements)) {
       return SchedulingView.BlockingReason.MATCHING_WORKER;
     }
-    if (countFreeJobSlots() <= 0) {
+    if (limits.countFreeJobSlots() <= 0) {
       return SchedulingView.BlockingReason.JOB_LIMIT;
     }
-    if (isQuotaExhausted(requirements)) {
+    if (limits.isQuotaExhausted(requirements)) {
       return SchedulingView.BlockingReason.QUOTA;
     }
-    return isPoolFull(requirements)
+    return limits.isPoolFull(requirements)
         ? SchedulingView.BlockingReason.POOL
         : SchedulingView.BlockingReason.FREE_CAPACITY;
   }

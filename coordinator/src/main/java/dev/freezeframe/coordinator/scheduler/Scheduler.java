@@ -170,7 +170,7 @@ public final class Scheduler implements StateListener, SessionListener {
 
   private void releaseSlots(Run run, PauseDetails pause) {
     if (run.getHeader().getPause().getFirstEpoch() == pause.getFirstEpoch()) {
-      updateSchedule(run, schedule -> schedule.setHoldsCpus(false));
+      updateSchedule(run, schedule -> schedule.reservations.setHoldsCpus(false));
     }
   }
 
@@ -245,7 +245,7 @@ public final class Scheduler implements StateListener, SessionListener {
     health.recordResult(run.getTask(task), WorkerId.of(worker), finished.getResult());
     if (run.getGraph().hasQueueableTasks()
         && finished.getResult().getTermination().getCause() == Termination.Cause.SUCCESS
-        && workers.hasSuccessorOnEveryWorker()) {
+        && workers.candidates.hasSuccessorOnEveryWorker()) {
       proposals.deferRecord(record, () -> {});
     } else {
       proposals.propose(record);
@@ -380,7 +380,7 @@ public final class Scheduler implements StateListener, SessionListener {
 
   public long getReservedMemoryBytes(Run run) {
     RunSchedule schedule = schedules.get(run);
-    return schedule != null ? schedule.getReservedMemoryBytes() : 0;
+    return schedule != null ? schedule.reservations.getReservedMemoryBytes() : 0;
   }
 
   /** See {@link RunSchedule#hasDelayedTask}. */
@@ -432,7 +432,7 @@ public final class Scheduler implements StateListener, SessionListener {
     synchronizeSlice();
     deadlocks.requestCheck();
     placementPass.placeReadyTasks();
-    if (!workers.hasSuccessorOnEveryWorker() || assignments.isThrottled()) {
+    if (!workers.candidates.hasSuccessorOnEveryWorker() || assignments.isThrottled()) {
       proposals.flushDeferred();
     }
   }

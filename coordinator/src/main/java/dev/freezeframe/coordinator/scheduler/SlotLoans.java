@@ -72,10 +72,10 @@ final class SlotLoans {
     Optional<RunSchedule> lender =
         readyRuns.stream()
             .filter(RunSchedule::hasReadyTasks)
-            .max(Comparator.comparingLong(RunSchedule::getChargedMilliCpus))
+            .max(Comparator.comparingLong(schedule -> schedule.reservations.getChargedMilliCpus()))
             .filter(
                 largest ->
-                    2 * largest.getChargedMilliCpus()
+                    2 * largest.reservations.getChargedMilliCpus()
                         >= workers.getSlotCount() * WorkerPool.MILLI_CPUS_PER_SLOT);
     lender.ifPresent(
         largest ->
@@ -139,11 +139,11 @@ final class SlotLoans {
     int priorityOrder = FairQueue.comparePriorities(borrower, lender);
     long borrowerMilliCpus =
         borrower.user.equals(lender.user)
-            ? borrower.getChargedMilliCpus()
+            ? borrower.reservations.getChargedMilliCpus()
             : borrower.user.getChargedMilliCpus();
     return priorityOrder > 0
         || (priorityOrder == 0
-            && MIN_USAGE_RATIO * borrowerMilliCpus < lender.getChargedMilliCpus());
+            && MIN_USAGE_RATIO * borrowerMilliCpus < lender.reservations.getChargedMilliCpus());
   }
 
   /** A task that has asked for several slots may need them to itself, so it lends none. */
@@ -151,7 +151,7 @@ final class SlotLoans {
     long lenderMilliCpus = 0;
     for (int task : lender.getRun().getPlacements(worker).keySet()) {
       if (lender.getRequirements(task).getMilliCpus() <= WorkerPool.MILLI_CPUS_PER_SLOT) {
-        lenderMilliCpus += lender.getUsage(task, worker).milliCpus();
+        lenderMilliCpus += lender.reservations.getUsage(task, worker).milliCpus();
       }
     }
     int slotCount = workers.getSlotCount(worker);

@@ -40,7 +40,7 @@ final class TaskPlacer {
     if (!schedule.earlyStarts.hasOutputs() || !RunStates.isRunning(schedule.getRun().getHeader())) {
       return;
     }
-    for (WorkerId worker : workers.listWorkersWithIncreasedCapacity()) {
+    for (WorkerId worker : workers.candidates.listWorkersWithIncreasedCapacity()) {
       boolean placed = true;
       while (placed) {
         placed = placeEarlyConsumer(schedule, worker, /* minPriority= */ 0);
@@ -98,7 +98,7 @@ final class TaskPlacer {
     for (ReadyQueue queue : schedule.getQueues()) {
       OptionalInt task = queue.findFirstUnrestrictedTask();
       Optional<WorkerId> worker =
-          task.isEmpty() || schedule.isAtLimit(queue.requirements)
+          task.isEmpty() || schedule.limits.isAtLimit(queue.requirements)
               ? Optional.empty()
               : schedule.findQueueingWorker(queue, task.getAsInt());
       if (worker.isPresent()) {
@@ -112,7 +112,7 @@ final class TaskPlacer {
   /** Like a resume, a step never waits for a CPU slot. */
   void placeSteppingTask(RunSchedule schedule, int task) {
     if (schedule.isPlaceable(task)
-        && !schedule.awaitsUnreapedPoolSlot(schedule.getRequirements(task))) {
+        && !schedule.limits.awaitsUnreapedPoolSlot(schedule.getRequirements(task))) {
       findAnyWorker(schedule.getRequirements(task))
           .ifPresent(
               worker -> {
@@ -125,7 +125,7 @@ final class TaskPlacer {
   /** Any other worker would have to fetch every input again, so these do not wait for a slot. */
   void placeHighFanInTasks(RunSchedule schedule) {
     for (int task : schedule.placementPlan.getReadyHighFanInTasks()) {
-      if (schedule.isQueued(task) && !schedule.isAtLimit(schedule.getRequirements(task))) {
+      if (schedule.isQueued(task) && !schedule.limits.isAtLimit(schedule.getRequirements(task))) {
         schedule
             .placementPlan
             .findPlannedWorker(task)
@@ -136,7 +136,7 @@ final class TaskPlacer {
 
   boolean placeFirstTask(RunSchedule schedule, ReadyQueue queue, WorkerPool.Scope scope) {
     queue.waitingForCapacity = false;
-    if (queue.isEmpty() || schedule.isAtLimit(queue.requirements)) {
+    if (queue.isEmpty() || schedule.limits.isAtLimit(queue.requirements)) {
       return false;
     }
     OptionalInt unrestrictedTask = queue.findFirstUnrestrictedTask();
@@ -183,7 +183,7 @@ final class TaskPlacer {
 
   boolean placeWithCyclePeers(RunSchedule schedule, int task, WorkerId worker) {
     List<Integer> group = schedule.getStartGroup(task);
-    return schedule.hasPoolSlotsFor(group) && placeGroup(schedule, group, worker);
+    return schedule.limits.hasPoolSlotsFor(group) && placeGroup(schedule, group, worker);
   }
 
   boolean placeBeyondPools(RunSchedule schedule, int task) {
@@ -247,7 +247,7 @@ final class TaskPlacer {
     RunSchedule schedule = receiver.schedule();
     List<Integer> group = schedule.getStartGroup(task);
     return cluster.isDrained(receiver.worker())
-        && schedule.hasPoolSlotsFor(group)
+        && schedule.limits.hasPoolSlotsFor(group)
         && placeAll(
             schedule,
             group,

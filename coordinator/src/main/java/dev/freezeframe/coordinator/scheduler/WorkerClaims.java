@@ -41,7 +41,7 @@ final class WorkerClaims {
   /** An attempt that holds some of the resource which a claim lacks on that worker. */
   private record Occupant(RunSchedule schedule, int task, WorkerId worker, boolean isForMemory) {
     boolean holdsResource() {
-      WorkerPool.Usage usage = schedule.getUsage(task, worker);
+      WorkerPool.Usage usage = schedule.reservations.getUsage(task, worker);
       return (isForMemory ? usage.memoryBytes() : usage.milliCpus()) > 0;
     }
   }
@@ -82,7 +82,7 @@ final class WorkerClaims {
     private void releaseClaim(WorkerId worker) {
       if (claimedWorkers.remove(worker)) {
         workers.releaseClaim(worker);
-        schedule.changeClaimCount(queue, -1);
+        schedule.reservations.changeClaimCount(queue, -1);
       }
     }
 
@@ -141,7 +141,8 @@ final class WorkerClaims {
     /** A longer timeout does not help if they wait for a task that the claim excludes. */
     private boolean areAllOccupantsWaiting() {
       return occupants.stream()
-          .allMatch(occupant -> occupant.schedule().isWaitingReceiver(occupant.task()));
+          .allMatch(
+              occupant -> occupant.schedule().reservations.isWaitingReceiver(occupant.task()));
     }
 
     private List<Occupant> listOccupants(Set<WorkerId> occupiedWorkers) {
@@ -188,7 +189,7 @@ final class WorkerClaims {
             queue.requirements, scope, candidate -> !claimant.expiredWorkers.contains(candidate));
     if (worker.isPresent()) {
       claimant.claimedWorkers.add(worker.get());
-      schedule.changeClaimCount(queue, 1);
+      schedule.reservations.changeClaimCount(queue, 1);
       check.request();
     }
     return worker.isPresent();
@@ -198,7 +199,7 @@ final class WorkerClaims {
   void placeClaimants(Placer placer) {
     for (Claimant claimant : claimants.values()) {
       if (!claimant.claimedWorkers.isEmpty()) {
-        workers.listWorkersWithIncreasedCapacity().stream()
+        workers.candidates.listWorkersWithIncreasedCapacity().stream()
             .filter(claimant.claimedWorkers::contains)
             .filter(worker -> workers.canTake(worker, claimant.queue.requirements))
             .forEach(worker -> placer.placeTask(claimant.schedule, claimant.queue, worker));

@@ -1,6 +1,5 @@
 package dev.freezeframe.coordinator.scheduler;
 
-import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.Incarnation;
 import dev.freezeframe.protocol.MachineId;
@@ -8,7 +7,6 @@ import dev.freezeframe.protocol.Requirements;
 import dev.freezeframe.protocol.WorkerDescriptor;
 import dev.freezeframe.protocol.WorkerId;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,23 +16,13 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The free capacity of every worker. Candidates are tried in rotation, which spreads the load. */
+/** The free capacity and the impairments of every worker, which decide what tasks it can take. */
 final class WorkerPool {
   static final int MILLI_CPUS_PER_SLOT = TaskGraph.MILLI_CPUS_PER_SLOT;
-
-  /** One covers a worker's delayed report, and one the assignment that answers it. */
-  private static final int MAX_QUEUED_ATTEMPTS_PER_SLOT = 2;
-
-  /** Tasks of a few milliseconds would use up a shallower queue during a single commit. */
-  private static final int MAX_BATCHED_ATTEMPTS_PER_SLOT = 8;
-
-  /** Saving needs no CPU slot, but a worker whose disk or network is behind takes no more work. */
-  private static final int MAX_SAVING_ATTEMPTS_PER_SLOT = 1;
 
   /** What one attempt takes from its worker. */
   record Usage(long milliCpus, long memoryBytes, int savingCount) {
@@ -43,7 +31,10 @@ final class WorkerPool {
 
   /** Which workers a search considers. */
   enum Scope {
-    /** Workers whose free capacity has increased since {@link #clearCapacityChanges}. */
+    /**
+     * Workers whose free capacity has increased since {@link
+     * WorkerCandidates#clearCapacityChanges}.
+     */
     CAPACITY_INCREASED,
     AVAILABLE,
     /** Workers that can queue an attempt until a slot is free. */
@@ -62,102 +53,27 @@ final class WorkerPool {
     FENCED
   }
 
-  private final class Load {
-    final WorkerId worker;
-    WorkerDescriptor registration = WorkerDescriptor.getDefaultInstance();
-    long milliCpus;
-    long excessMilliCpus;
-    long uncommittedQueuedMilliCpus;
-    long memoryBytes;
-    int savingCount;
-    Presence presence = Presence.FENCED;
-    boolean acceptsWork;
-    boolean isLowOnDiskSpace;
-
-    /** While it is positive, the worker gets no task, even one that no other worker can run. */
-    int backoffCount;
-
-    /** The requirements of the task for which capacity accumulates. See {@link WorkerClaims}. */
-    Optional<Requirements> claim = Optional.empty();
-
-    Load(WorkerId worker) {
-      this.worker = worker;
-    }
-
-    long getFreeMilliCpus() {
-      return (long) registration.getSlots() * MILLI_CPUS_PER_SLOT - milliCpus;
-    }
-
-    /** If no worker has overlays, a task that needs them is assigned, and fails with that cause. */
-    boolean meetsRequirements(Requirements requirements) {
-      return Placement.meetsRequirements(registration, requirements)
-          && !toolchains.isExcluded(registration.getIncarnation(), requirements)
-          && (!requirements.getOverlays()
-              || !registration.getLacksOverlays()
-              || withOverlays.isEmpty());
-    }
-
-    boolean hasCapacityFor(Requirements requirements, Scope scope) {
-      boolean ignoresSlots =
-          scope == Scope.OVERCOMMITTED || scope == Scope.QUEUEING || scope == Scope.BATCHING;
-      return (ignoresSlots || (hasCpusFor(requirements) && !delaysClaim(requirements)))
-          && hasMemoryFor(requirements)
-          && meetsRequirements(requirements);
-    }
-
-    /** A task that asks for more CPUs than the worker has gets the whole worker. */
-    private boolean hasCpusFor(Requirements requirements) {
-      return milliCpus == 0 || requirements.getMilliCpus() <= getFreeMilliCpus();
-    }
-
-    boolean hasMemoryFor(Requirements requirements) {
-      return memoryBytes + requirements.getMemoryBytes() <= registration.getMemoryBytes();
-    }
-
-    /**
-     * While the claim lacks memory, tasks without a reservation keep using the CPUs. The claimant
-     * is served first, so no task with the same requirements can overtake it.
-     */
-    private boolean delaysClaim(Requirements requirements) {
-      return claim.isPresent()
-          && !claim.get().equals(requirements)
-          && (requirements.getMemoryBytes() > 0 || hasMemoryFor(claim.get()));
-    }
-  }
-
   final ToolchainExclusions toolchains = new ToolchainExclusions();
+  final WorkerCandidates candidates = new WorkerCandidates();
 
-  private final Map<WorkerId, Load> loads = new HashMap<>();
+  private final Map<WorkerId, WorkerLoad> loads = new HashMap<>();
   private final Map<MachineId, Set<WorkerId>> workersByMachine = new HashMap<>();
-  private final SequencedSet<Load> accepting = new LinkedHashSet<>();
-  private final SequencedSet<Load> available = new LinkedHashSet<>();
-  private final SequencedSet<Load> queueing = new LinkedHashSet<>();
-  private final SequencedSet<Load> batching = new LinkedHashSet<>();
-  private final SequencedSet<Load> increasedLoads = new LinkedHashSet<>();
 
   /** Workers that are low on disk space, partitioned, or on a failing or slow machine. */
-  private final SequencedSet<Load> impaired = new LinkedHashSet<>();
-
-  /** Workers that accept work, but have no committed attempt to start when a slot becomes free. */
-  private final Set<Load> withoutSuccessor = new HashSet<>();
+  private final SequencedSet<WorkerLoad> impaired = new LinkedHashSet<>();
 
   /** Workers with slots that can mount overlays, including those that accept no work for now. */
-  private final Set<Load> withOverlays = new HashSet<>();
+  private final Set<WorkerLoad> withOverlays = new HashSet<>();
 
   private final Set<MachineId> failingMachines = new HashSet<>();
 
   private Set<MachineId> slowMachines = Set.of();
   private Set<WorkerId> partitionedWorkers = Set.of();
-  private boolean hasNewWorkers;
 
-  /** Stands for all available workers in {@link #increasedLoads}, until that is read. */
-  private boolean areAllCapacitiesIncreased;
-
-  private long totalExcessMilliCpus;
   private long totalSlotCount;
 
   void updateWorker(WorkerDescriptor registration, Presence presence) {
-    Load load = getLoad(WorkerId.of(registration.getIncarnation()));
+    WorkerLoad load = getLoad(WorkerId.of(registration.getIncarnation()));
     totalSlotCount += presence == Presence.FENCED ? 0 : registration.getSlots();
     totalSlotCount -= load.presence == Presence.FENCED ? 0 : load.registration.getSlots();
     load.registration = registration;
@@ -167,21 +83,17 @@ final class WorkerPool {
     if (registration.getSlots() > 0 && !registration.getLacksOverlays()) {
       withOverlays.add(load);
     } else if (withOverlays.remove(load)) {
-      markAllCapacitiesIncreased();
+      candidates.markAllCapacitiesIncreased();
     }
     load.presence = presence;
     load.acceptsWork = presence == Presence.CONNECTED;
-    if (load.acceptsWork) {
-      hasNewWorkers |= accepting.add(load);
-    } else {
-      accepting.remove(load);
-    }
+    candidates.updateAcceptance(load);
     reconsiderWorkers(load);
   }
 
   /** Returns whether that is a change. */
   boolean setLowDiskSpace(WorkerId worker, boolean isLow) {
-    Load load = getLoad(worker);
+    WorkerLoad load = getLoad(worker);
     load.isLowOnDiskSpace = isLow;
     return updateAvoidance(load);
   }
@@ -207,7 +119,8 @@ final class WorkerPool {
   }
 
   boolean hasUnimpairedAlternative(WorkerId worker, Requirements requirements) {
-    return accepting.stream()
+    return candidates
+        .streamAccepting()
         .anyMatch(
             other ->
                 !other.worker.equals(worker)
@@ -217,7 +130,11 @@ final class WorkerPool {
 
   /** See {@link FailingMachines}. */
   void setMachineFailing(MachineId machine, boolean isFailing) {
-    setMembership(failingMachines, machine, isFailing);
+    if (isFailing) {
+      failingMachines.add(machine);
+    } else {
+      failingMachines.remove(machine);
+    }
     updateAvoidance(machine);
   }
 
@@ -235,7 +152,7 @@ final class WorkerPool {
   /** Returns a free worker that is avoided for no other reason than its speed. */
   Optional<WorkerId> findSlowWorker(Requirements requirements) {
     return impaired.stream()
-        .filter(load -> available.contains(load) && load.backoffCount == 0 && !isFaulty(load))
+        .filter(load -> candidates.isAvailable(load) && load.backoffCount == 0 && !isFaulty(load))
         .filter(load -> load.hasCapacityFor(requirements, Scope.AVAILABLE))
         .map(load -> load.worker)
         .findFirst();
@@ -248,18 +165,18 @@ final class WorkerPool {
   }
 
   void changeBackoffCount(WorkerId worker, int change) {
-    Load load = getLoad(worker);
+    WorkerLoad load = getLoad(worker);
     load.backoffCount += change;
     reconsiderWorkers(load);
   }
 
-  private boolean isFaulty(Load load) {
+  private boolean isFaulty(WorkerLoad load) {
     return load.isLowOnDiskSpace
         || failingMachines.contains(MachineId.of(load.registration.getAddress()))
         || isPartitioned(load.worker);
   }
 
-  private boolean updateAvoidance(Load load) {
+  private boolean updateAvoidance(WorkerLoad load) {
     boolean changed =
         (isFaulty(load) || slowMachines.contains(MachineId.of(load.registration.getAddress())))
             ? impaired.add(load)
@@ -271,19 +188,19 @@ final class WorkerPool {
   }
 
   /** Whether an impaired worker may take a task depends on the other workers. */
-  private void reconsiderWorkers(Load changed) {
-    updateAvailability(changed, true);
-    impaired.forEach(load -> updateAvailability(load, true));
+  private void reconsiderWorkers(WorkerLoad changed) {
+    candidates.updateAvailability(changed, true);
+    impaired.forEach(load -> candidates.updateAvailability(load, true));
   }
 
-  private boolean isSuitable(Load load, Requirements requirements, Scope scope) {
+  private boolean isSuitable(WorkerLoad load, Requirements requirements, Scope scope) {
     return load.backoffCount == 0
         && load.hasCapacityFor(requirements, scope)
         && !isAvoided(load, requirements);
   }
 
   /** An impaired worker takes only tasks that no other worker could ever run. */
-  private boolean isAvoided(Load load, Requirements requirements) {
+  private boolean isAvoided(WorkerLoad load, Requirements requirements) {
     return impaired.contains(load)
         && loads.values().stream()
             .filter(other -> other.acceptsWork || other.presence == Presence.RECONNECTING)
@@ -295,7 +212,7 @@ final class WorkerPool {
     return isEligible(getLoad(worker), requirements);
   }
 
-  private boolean isEligible(Load load, Requirements requirements) {
+  private boolean isEligible(WorkerLoad load, Requirements requirements) {
     return load.acceptsWork
         && load.meetsRequirements(requirements)
         && !isAvoided(load, requirements);
@@ -305,59 +222,20 @@ final class WorkerPool {
     if (from.equals(to)) {
       return;
     }
-    Load load = getLoad(worker);
+    WorkerLoad load = getLoad(worker);
     load.milliCpus += to.milliCpus() - from.milliCpus();
     load.memoryBytes += to.memoryBytes() - from.memoryBytes();
     load.savingCount += to.savingCount() - from.savingCount();
-    updateAvailability(
+    candidates.updateAvailability(
         load,
         to.milliCpus() < from.milliCpus()
             || to.memoryBytes() < from.memoryBytes()
             || to.savingCount() < from.savingCount());
   }
 
-  private void updateAvailability(Load load, boolean hasCapacityIncreased) {
-    long slotCount = load.registration.getSlots();
-    boolean takesWork =
-        load.acceptsWork && load.savingCount <= MAX_SAVING_ATTEMPTS_PER_SLOT * slotCount;
-    long queuedMilliCpus = Math.max(0, -load.getFreeMilliCpus());
-    totalExcessMilliCpus += queuedMilliCpus - load.excessMilliCpus;
-    load.excessMilliCpus = queuedMilliCpus;
-    if (load.acceptsWork && queuedMilliCpus <= load.uncommittedQueuedMilliCpus) {
-      withoutSuccessor.add(load);
-    } else {
-      withoutSuccessor.remove(load);
-    }
-    long slotMilliCpus = slotCount * MILLI_CPUS_PER_SLOT;
-    setMembership(
-        queueing,
-        load,
-        takesWork && queuedMilliCpus < MAX_QUEUED_ATTEMPTS_PER_SLOT * slotMilliCpus);
-    setMembership(
-        batching,
-        load,
-        takesWork && queuedMilliCpus < MAX_BATCHED_ATTEMPTS_PER_SLOT * slotMilliCpus);
-    if (takesWork && load.getFreeMilliCpus() > 0) {
-      available.add(load);
-      if (hasCapacityIncreased) {
-        increasedLoads.add(load);
-      }
-    } else {
-      available.remove(load);
-      increasedLoads.remove(load);
-    }
-  }
-
-  private static <T> void setMembership(Set<T> members, T element, boolean isMember) {
-    if (isMember) {
-      members.add(element);
-    } else {
-      members.remove(element);
-    }
-  }
-
-  private Load getLoad(WorkerId worker) {
-    return loads.computeIfAbsent(worker, Load::new);
+  private WorkerLoad getLoad(WorkerId worker) {
+    return loads.computeIfAbsent(
+        worker, id -> new WorkerLoad(id, toolchains, () -> !withOverlays.isEmpty()));
   }
 
   /** Returns what a Ninja edge that requests {@code milliCpus} takes from {@code worker}. */
@@ -367,25 +245,11 @@ final class WorkerPool {
     return jobCount > 0 ? milliCpus * registration.getSlots() / jobCount : milliCpus;
   }
 
-  /** Returns by how many slots the assigned attempts exceed those of their workers. */
-  long getQueuedSlotCount() {
-    return totalExcessMilliCpus / MILLI_CPUS_PER_SLOT;
-  }
-
   /** Adds {@code milliCpus} to the part of the worker's queue whose commit is outstanding. */
   void changeUncommittedQueue(WorkerId worker, long milliCpus) {
-    Load load = getLoad(worker);
+    WorkerLoad load = getLoad(worker);
     load.uncommittedQueuedMilliCpus += milliCpus;
-    updateAvailability(load, false);
-  }
-
-  /** Returns whether each worker can refill its next free slot without a further commit. */
-  boolean hasSuccessorOnEveryWorker() {
-    return withoutSuccessor.isEmpty();
-  }
-
-  boolean hasFreeCapacity() {
-    return !available.isEmpty();
+    candidates.updateAvailability(load, false);
   }
 
   /**
@@ -403,7 +267,7 @@ final class WorkerPool {
   }
 
   boolean hasMatchingWorker(Requirements requirements) {
-    return accepting.stream().anyMatch(load -> load.meetsRequirements(requirements));
+    return candidates.streamAccepting().anyMatch(load -> load.meetsRequirements(requirements));
   }
 
   boolean hasEligibleWorkerOn(MachineId machine, Requirements requirements) {
@@ -412,7 +276,8 @@ final class WorkerPool {
   }
 
   boolean hasEligibleWorkerOutside(Set<MachineId> machines, Requirements requirements) {
-    return accepting.stream()
+    return candidates
+        .streamAccepting()
         .anyMatch(
             load ->
                 load.registration.getSlots() > 0
@@ -445,7 +310,7 @@ final class WorkerPool {
   Optional<WorkerId> claimWorker(
       Requirements requirements, Scope scope, Predicate<WorkerId> workerFilter) {
     Optional<WorkerId> worker =
-        searchWorkers(
+        candidates.searchWorkers(
             scope,
             load ->
                 load.claim.isEmpty()
@@ -456,13 +321,13 @@ final class WorkerPool {
   }
 
   void releaseClaim(WorkerId worker) {
-    Load load = getLoad(worker);
+    WorkerLoad load = getLoad(worker);
     load.claim = Optional.empty();
-    updateAvailability(load, true);
+    candidates.updateAvailability(load, true);
   }
 
   List<WorkerDescriptor> getAcceptingWorkers() {
-    return accepting.stream().map(load -> load.registration).toList();
+    return candidates.streamAccepting().map(load -> load.registration).toList();
   }
 
   /** A slow worker does not count, since it takes a task that has waited for long. */
@@ -479,8 +344,9 @@ final class WorkerPool {
     Optional<Requirements> overflow =
         MemoryPacking.packTasks(
             taskCounts,
-            accepting.stream().map(load -> load.registration).toList(),
-            accepting.stream()
+            candidates.streamAccepting().map(load -> load.registration).toList(),
+            candidates
+                .streamAccepting()
                 .collect(Collectors.toMap(load -> load.worker, load -> load.memoryBytes)),
             (requirements, worker) ->
                 packed.computeIfAbsent(requirements, _ -> new ArrayDeque<>()).add(worker));
@@ -515,13 +381,13 @@ final class WorkerPool {
   }
 
   boolean canTake(WorkerId worker, Requirements requirements) {
-    Load load = getLoad(worker);
-    return available.contains(load) && isSuitable(load, requirements, Scope.AVAILABLE);
+    WorkerLoad load = getLoad(worker);
+    return candidates.isAvailable(load) && isSuitable(load, requirements, Scope.AVAILABLE);
   }
 
   /** Returns whether {@code worker} could take the task if its CPU slots were disregarded. */
   boolean canOvercommit(WorkerId worker, Requirements requirements) {
-    Load load = getLoad(worker);
+    WorkerLoad load = getLoad(worker);
     return load.acceptsWork && isSuitable(load, requirements, Scope.OVERCOMMITTED);
   }
 
@@ -529,24 +395,7 @@ final class WorkerPool {
   void markCapacityIncreased(MachineId machine) {
     workersByMachine.getOrDefault(machine, Set.of()).stream()
         .map(this::getLoad)
-        .filter(available::contains)
-        .forEach(increasedLoads::add);
-  }
-
-  List<WorkerId> listWorkersWithIncreasedCapacity() {
-    return getIncreasedLoads().stream().map(load -> load.worker).toList();
-  }
-
-  void markAllCapacitiesIncreased() {
-    areAllCapacitiesIncreased = true;
-  }
-
-  private SequencedSet<Load> getIncreasedLoads() {
-    if (areAllCapacitiesIncreased) {
-      areAllCapacitiesIncreased = false;
-      increasedLoads.addAll(available);
-    }
-    return increasedLoads;
+        .forEach(candidates::markCapacityIncreased);
   }
 
   Optional<WorkerId> findWorker(Requirements requirements, Scope scope) {
@@ -555,7 +404,7 @@ final class WorkerPool {
 
   Optional<WorkerId> findWorker(
       Requirements requirements, Scope scope, Predicate<MachineId> machineFilter) {
-    return searchWorkers(
+    return candidates.searchWorkers(
         scope,
         load ->
             isSuitable(load, requirements, scope)
@@ -565,7 +414,7 @@ final class WorkerPool {
   /** Returns a worker that passes {@code filter}, and could take the task if it had a free slot. */
   Optional<WorkerId> findOvercommittableWorker(
       Requirements requirements, Predicate<WorkerId> filter) {
-    return searchWorkers(
+    return candidates.searchWorkers(
         Scope.OVERCOMMITTED,
         load ->
             load.claim.isEmpty()
@@ -576,56 +425,11 @@ final class WorkerPool {
   /** Returns a free worker that passes {@code machineFilter}, and is neither slow nor faulty. */
   Optional<WorkerId> findUnimpairedWorker(
       Requirements requirements, Predicate<MachineId> machineFilter) {
-    return searchWorkers(
+    return candidates.searchWorkers(
         Scope.AVAILABLE,
         load ->
             !impaired.contains(load)
                 && isSuitable(load, requirements, Scope.AVAILABLE)
                 && machineFilter.test(MachineId.of(load.registration.getAddress())));
-  }
-
-  private Optional<WorkerId> searchWorkers(Scope scope, Predicate<Load> filter) {
-    if (hasNewWorkers) {
-      hasNewWorkers = false;
-      interleaveMachines(available);
-      interleaveMachines(accepting);
-    }
-    SequencedSet<Load> candidates =
-        switch (scope) {
-          case CAPACITY_INCREASED -> getIncreasedLoads();
-          case AVAILABLE -> available;
-          case QUEUEING -> queueing;
-          case BATCHING -> batching;
-          // Reversed, so that planned transfers avoid the machines of a run's most urgent tasks.
-          case OVERCOMMITTED -> accepting.reversed();
-        };
-    for (int remaining = candidates.size(); remaining > 0; remaining--) {
-      Load load = candidates.getFirst();
-      candidates.addLast(load);
-      if (filter.test(load)) {
-        return Optional.of(load.worker);
-      }
-    }
-    return Optional.empty();
-  }
-
-  /**
-   * The workers of one machine join together. In that order it would get all of the most critical
-   * tasks.
-   */
-  private static void interleaveMachines(SequencedSet<Load> candidates) {
-    Map<MachineId, Integer> countsByMachine = new HashMap<>();
-    Map<Integer, List<Load>> rounds = new TreeMap<>();
-    for (Load load : candidates) {
-      int round =
-          countsByMachine.merge(MachineId.of(load.registration.getAddress()), 1, Integer::sum);
-      rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(load);
-    }
-    rounds.values().forEach(round -> round.forEach(candidates::addLast));
-  }
-
-  void clearCapacityChanges() {
-    areAllCapacitiesIncreased = false;
-    increasedLoads.clear();
   }
 }

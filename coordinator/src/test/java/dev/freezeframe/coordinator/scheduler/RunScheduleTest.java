@@ -41,6 +41,7 @@ final class RunScheduleTest {
 
     log.assignTask(1);
     schedule.synchronizeTask(1);
-    assertThat(schedule.getUsage(1, new WorkerId("a"))).isEqualTo(WorkerPool.Usage.NONE);
+    assertThat(schedule.reservations.getUsage(1, new WorkerId("a")))
+        .isEqualTo(WorkerPool.Usage.NONE);
   }
 }

@@ -31,7 +31,7 @@ class WorkerPoolTest {
     pool.updateWorker(describeWorker(BUSY), CONNECTED);
     pool.setLowDiskSpace(FULL, true);
     pool.changeUsage(BUSY, WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
-    pool.clearCapacityChanges();
+    pool.candidates.clearCapacityChanges();
   }
 
   @Test
@@ -112,13 +112,13 @@ class WorkerPoolTest {
     pool.updateWorker(describeWorker(FULL), DRAINED);
     pool.changeUsage(BUSY, WorkerPool.Usage.NONE, new WorkerPool.Usage(1000, 0, 0));
     pool.changeUncommittedQueue(BUSY, 1000);
-    assertThat(pool.hasSuccessorOnEveryWorker()).isFalse();
+    assertThat(pool.candidates.hasSuccessorOnEveryWorker()).isFalse();
 
     pool.changeUncommittedQueue(BUSY, -1000);
-    assertThat(pool.hasSuccessorOnEveryWorker()).isTrue();
+    assertThat(pool.candidates.hasSuccessorOnEveryWorker()).isTrue();
 
     pool.changeUsage(BUSY, new WorkerPool.Usage(1000, 0, 0), new WorkerPool.Usage(0, 0, 1));
-    assertThat(pool.hasSuccessorOnEveryWorker()).isFalse();
+    assertThat(pool.candidates.hasSuccessorOnEveryWorker()).isFalse();
   }
 
   @Test
@@ -141,10 +141,10 @@ class WorkerPoolTest {
       pool.changeUsage(LOCAL, WorkerPool.Usage.NONE, edge);
     }
     assertThat(pool.canTake(LOCAL, ONE_CPU)).isFalse();
-    assertThat(pool.getQueuedSlotCount()).isZero();
+    assertThat(pool.candidates.getQueuedSlotCount()).isZero();
 
     pool.changeUsage(LOCAL, WorkerPool.Usage.NONE, edge);
-    assertThat(pool.getQueuedSlotCount()).isOne();
+    assertThat(pool.candidates.getQueuedSlotCount()).isOne();
   }
 
   private static WorkerDescriptor describeWorker(WorkerId worker) {
