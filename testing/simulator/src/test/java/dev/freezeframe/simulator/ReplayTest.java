@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.freezeframe.coordinator.state.TaskStates;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.protocol.AttemptState;
 import dev.freezeframe.protocol.ChannelData;
 import dev.freezeframe.protocol.EpochCommand;
@@ -424,6 +425,19 @@ final class ReplayTest {
 
     assertThat(scenario.getAttemptNumbers()).containsExactly(2, 2, 1);
     assertThat(scenario.getTask(2).getCurrent().hasExplanation()).isFalse();
+  }
+
+  @Test
+  @KnownIssue("restart-reruns-cycle")
+  void restartOnACycleSparesAReceiverWhoseMessagesAreRepeated() {
+    scenario.addTask(CONNECT, repeatTo(1), computeFor(10)).addReceivers(1);
+    scenario.addTask(CONNECT, repeatTo(0), DRAIN).addReceivers(0);
+    scenario.startRun();
+    scenario.freezeRun();
+
+    scenario.executeCommand(Commands.createRestart(0));
+
+    assertThat(scenario.finishRun()).containsExactly(2, 1);
   }
 
   @Test
