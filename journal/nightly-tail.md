@@ -75,4 +75,25 @@ Earlier moves do not pay, because a link or a test that is moved fetches its inp
 
 ## What stands in the way
 
-The machines are busy for about 100 s, and the longest chains need longer than that for as long as a GB takes 20 s to save. Both follow from the CPU time per byte, and no order of tasks changed them.
+The earlier answer was the CPU time per byte. **That was wrong for the tail.** Means of 16 seeds, each row a change of the model only:
+
+| Change | 90% | Last | Tail |
+| --- | --- | --- | --- |
+| None | 104.0 | 120.0 | 16.0 |
+| Half the CPU time per byte | 89.9 | 116.7 | **26.8** |
+| Links of twice the rate | 101.7 | 114.9 | 13.1 |
+| Half the CPU time, and eight shares of a link for the outputs of tasks whose priority is over 70 s | 90.8 | 110.4 | 19.6 |
+
+CPU time sets when most machines finish, but one chain sets the end, so cheaper bytes lengthen the tail. In six of eight builds that chain ends with a test of 60 CPU s, and its first task starts at second 0.
+The test is launched only after 43 to 70 s, because the compiles and the link before it move 1 to 3 GB over links that the other workers of their machines use too. It then executes for 64 to 73 s.
+Only bandwidth for that chain shortens it. Parallel TCP streams would give an urgent transfer several shares without any agreement between workers. That was not built: the last row gains 6 s, still misses 12,
+and has four times the reruns, presumably because the other saves then look slow.
+
+## With faults
+
+| 16 seeds, with 1% of the machines five times slower | Last, mean / maximum | Over the mean without | Reruns |
+| --- | --- | --- | --- |
+| 5% preempted at 50 s | 132.5 / 161.5 | 1.10 | 110 |
+| 5% lost without notice | 146.0 / 175.7 | 1.22 | 151 |
+
+The worst builds lose a compile of 60 CPU s at 50 s, and begin it again after the fence. The model has no reports, so it rebuilds only the lost outputs that a task still needs. The real benchmark rebuilds all of them.

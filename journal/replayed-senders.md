@@ -29,7 +29,7 @@ sender on a cycle no replay: that would be fed answers to the old attempt, and t
 Checksums in the history's send events would lift that.
 
 That was considered again in the review and left unbuilt. Every send on a cycle would be checksummed and the history would grow fivefold. And most restarts change the task,
-so the usual debug cycle would get a third attempt and a wait for the first differing message, where the whole cycle now starts again at once.
+so the usual debug cycle would get a third attempt and a wait for the first differing message, where the whole cycle now starts again at once. It is the known issue `restart-reruns-cycle`.
 
 | Question | Option | Verdict |
 | --- | --- | --- |

@@ -63,3 +63,21 @@ The goal of 1 s is missed. One warm submission of 1.76 s on the busy machine con
 | First scheduling pass, specification, inputs and launch | 50 |
 
 Not tried: staging tasks while the file is still being parsed, which needs priorities to follow in a record of their own.
+
+## What stands in the way of 2 s at full size
+
+The first submission took 3.4 s there. Milliseconds for the benchmark's first submission to a new local cluster with start-up caches, on eight cores at a load of 50 on 32, in two runs:
+
+| Step | First | Second |
+| --- | --- | --- |
+| Parsing the JSON; reading the tasks | 160; 174 | 153; 164 |
+| Linking; verifying | 310; 126 | 288; 129 |
+| Scanning and uploading the source | 133 | 137 |
+| Building the plan; serializing and compressing it | 49; 116 | 42; 115 |
+| Leader: parsing; verifying and prioritizing | 86; 247 | 100; 259 |
+| Fingerprint and chunks | 70 | 74 |
+| Staging; creating the run; the reply | 295; 77; 104 | 277; 81; 117 |
+| Total | 1,947 | 1,936 |
+
+No step has more than a sixth, and each waits for the whole result of the one before. Overlapping the upload with building the plan would gain 5%, and was left out.
+Only a pipeline from the parser to the log removes 40%. `nightly` now prints when it had read the file and when the run was accepted, since the 3.4 s were never split.

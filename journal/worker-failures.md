@@ -65,6 +65,30 @@ SIGKILL for 4 of 12 one-slot workers at 40%, on 8 shared cores at a load of 100 
 A bundle becomes unhealthy at the fence, so `LossDetector` began its 10 s there, and counted the consumers' wait until then as work.
 The wait now counts from the holders' outage. Three such builds then took 26.6, 27.8 and 28.1 s, at a load of 50 to 90: 1.4 to 1.5 times those without. Only the first, with 12 reruns, had lost an output.
 
+`benchmarks/worker-loss build` now has such a build. At a load of up to 134 it took 33.6, 28.0 and 32.0 s, against 18.7, 18.9 and 19.8 s without the kill: **1.8, 1.5 and 1.6 times**.
+The fence alone ends at about 23 s.
+
+The wait still counts the work of every started task downstream, a collector's waiting included, and so often lasts the whole grace period. Counting only the longest path would be faster, but ranks speed above kept work.
+
+## Rehearsing the nightly with lost machines
+
+The benchmark could not have finished such a run: it waited forever for a breakpoint's full freeze, checked no heartbeat in a partial one, and accepted dead machines as holders. After those changes:
+
+| Workers | Faults | Result |
+| --- | --- | --- |
+| 24 real ones, 1,200 tasks | One throttled to 20%. Three killed or stopped for good in the held freeze, and three among the pauses. | Verified, with 13 reruns. Nine partial reports, which named only lost workers. |
+| 32 on 16 machines, with relays | One machine throttled. Two lost in the freeze, one of them the link's, and three among the pauses. | Verified, with 100 reruns after six outputs had lost both copies. Nine such reports. |
+| 1,984 simulated ones, 27,000 live tasks | 100 stopped during 250 pauses | 12 such reports until the fence. One commit took 3.1 s, which did not recur with the log in memory. |
+
+The first restart took 1,025 ms. It waited for the run to be frozen again, and excused only the tasks that had been missing before, but a worker that dies in a full freeze leaves none missing.
+A step would have waited for its whole timeout. Both now also excuse the workers that have stopped answering.
+
+## An overloaded machine counts as partitioned
+
+In F2 on 100 machines, a restart began new attempts of 30,000 tasks. 24 s later the scheduler restarted 58 of them, and so 56 rings of ten. Its reason was only in the deleted history, and is now logged too. The delay is that of `PartitionResolver`.
+51 of the 79 rings with a third attempt had a member on one machine, whose cut backups and storage pings timed out in both directions for 25 s while its sessions lived. Four others showed the same, and none had an injected fault then.
+Why their data paths stalled is unknown, since no counters were kept. The attempts were at most 30 s old.
+
 ## Memory limits
 
 | Question | Rejected | Chosen |
