@@ -1,14 +1,13 @@
 package dev.freezeframe.api.cluster;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How far the drain of a machine has come.
  *
  * @param tasks the attempts on the machine that the drain waits for
  * @param bundleCount the bundles on the machine that do not yet have two copies elsewhere
- * @param bundleRuns the runs of those bundles, which an older coordinator omits
+ * @param bundleRuns the runs of those bundles
  * @param leader whether the machine still hosts the leader
  */
 public record DrainStatus(
@@ -16,7 +15,7 @@ public record DrainStatus(
     State state,
     List<LiveTask> tasks,
     int bundleCount,
-    @Nullable List<String> bundleRuns,
+    List<String> bundleRuns,
     boolean leader) {
   /** Whether the machine is in use. */
   public enum State {

@@ -3,7 +3,7 @@ package dev.freezeframe.api.run;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** One row of the list of runs. {@code priority} is null in the reply of an older release. */
+/** One row of the list of runs. */
 public record RunSummary(
     String run,
     String name,
@@ -14,4 +14,4 @@ public record RunSummary(
     long elapsedMs,
     @Nullable String pausedBy,
     int taskCount,
-    @Nullable Priority priority) {}
+    Priority priority) {}

@@ -11,7 +11,6 @@ import dev.freezeframe.client.text.Units;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -70,11 +69,7 @@ public final class DrainCommand extends ClientCommand {
               + Units.formatCount(status.bundleCount(), "bundle")
               + " of artifacts to be copied");
     }
-    lines.addAll(
-        Lines.formatSection(
-            "Runs of those bundles",
-            Objects.requireNonNullElse(status.bundleRuns(), List.of()),
-            run -> run));
+    lines.addAll(Lines.formatSection("Runs of those bundles", status.bundleRuns(), run -> run));
     lines.addAll(
         Lines.formatSection(
             "Waiting for tasks and held sandboxes",
