@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskStates;
@@ -58,7 +59,7 @@ public final class AttemptManager {
       throw new RefusalException(
           RefusalException.Code.CONFLICT, "a dependency was superseded or the worker was lost");
     }
-    if (!cluster.isRecordBefore(3)
+    if (!cluster.followsRule(ReleasedRule.DRAINS_ARE_IGNORED)
         && mayBeReportedAsDrained(run, WorkerId.of(assigned.getWorker()))) {
       throw new RefusalException(RefusalException.Code.CONFLICT, "the worker's machine is drained");
     }
@@ -67,7 +68,7 @@ public final class AttemptManager {
         .setWorker(cluster.getRegistration(WorkerId.of(assigned.getWorker())).getIncarnation())
         .addAllUncommittedInputs(uncommittedInputs)
         .setAssignedAtRunningTimeMs(RunStates.getRunningTimeMs(run.getHeader(), timeMs));
-    if (!cluster.isRecordBefore(5)) {
+    if (!cluster.followsRule(ReleasedRule.ATTEMPT_HISTORY_IS_OMITTED)) {
       next.getCurrentBuilder().setAssignedEpoch(run.getHeader().getEpoch());
     }
     run.setTask(task, next);
@@ -258,7 +259,7 @@ public final class AttemptManager {
 
   /** The drain of the producer's own machine waits for the attempt, but that of a peer does not. */
   private boolean usesDrainedPeer(AttemptState attempt, SavedBundle saved) {
-    if (cluster.isRecordBefore(3) || !cluster.hasDrainedMachines()) {
+    if (cluster.followsRule(ReleasedRule.DRAINS_ARE_IGNORED) || !cluster.hasDrainedMachines()) {
       return false;
     }
     String producerMachine = getMachine(WorkerId.of(attempt.getWorker()));
@@ -382,7 +383,7 @@ public final class AttemptManager {
     if (!termination.getDiskFull() && !termination.getWorkerFailed()) {
       return true;
     }
-    if (cluster.isRecordBefore(3)) {
+    if (cluster.followsRule(ReleasedRule.ONLY_FULL_DISKS_ARE_COUNTED)) {
       return countFullDisks(state) < MAX_LOST_RETRIES;
     }
     run.setTask(task, state.toBuilder().setLostAttemptCount(state.getLostAttemptCount() + 1));

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.protocol.Breakpoint;
@@ -95,7 +96,7 @@ public final class BreakpointManager {
     removeBreakpoints(run, wasHit.and(Breakpoint::getOnce));
     RunHeader.Builder header = run.getHeader().toBuilder().addHits(hit);
     // The expiry of a pause would release the hit before anybody has seen it.
-    if (header.getPause().hasTtlMs() && !cluster.isRecordBefore(3)) {
+    if (header.getPause().hasTtlMs() && !cluster.followsRule(ReleasedRule.EVERY_PAUSE_MAY_EXPIRE)) {
       header.getPauseBuilder().clearTtlMs();
     }
     run.setHeader(header);

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.GraphChanges;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.FileEntry;
 import dev.freezeframe.protocol.RestartCommand;
@@ -22,7 +23,8 @@ final class DyndepEdges {
 
   /** Handles the dyndep files that {@code producer} has just written. */
   static void removeAfterSuccess(Run run, int producer, ClusterState cluster) {
-    if (!cluster.isRecordBefore(3) && !run.getGraph().listDyndepFiles().isEmpty()) {
+    if (!cluster.followsRule(ReleasedRule.DYNDEP_EDGES_ARE_PERMANENT)
+        && !run.getGraph().listDyndepFiles().isEmpty()) {
       removeEdges(
           run,
           run.getTask(producer).getCurrent().getResult().getSaved().getBundle().getEntriesList());
@@ -31,7 +33,7 @@ final class DyndepEdges {
 
   /** Handles the dyndep files that are sources. Their tasks must be among the restart's readers. */
   static void removeAfterRestart(Run run, RestartCommand restart, ClusterState cluster) {
-    if (!cluster.isRecordBefore(3)) {
+    if (!cluster.followsRule(ReleasedRule.DYNDEP_EDGES_ARE_PERMANENT)) {
       removeEdges(run, restart.getSources().getSaved().getBundle().getEntriesList());
     }
   }

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.applier;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.Placement;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
@@ -112,7 +113,7 @@ public final class EpochManager {
     boolean mayExpire =
         !run.getHeader().hasPause()
             || run.getHeader().getPause().hasTtlMs()
-            || cluster.isRecordBefore(3);
+            || cluster.followsRule(ReleasedRule.EVERY_PAUSE_MAY_EXPIRE);
     if (!RunStates.isPaused(run.getHeader())) {
       beginPausedEpoch(run, event.setKind(EpochEvent.Kind.PAUSE));
     }
@@ -161,12 +162,14 @@ public final class EpochManager {
   }
 
   private void restartTask(Run run, RestartCommand restart, EpochEvent.Builder event) {
-    SupersessionPlan plan = RestartManager.planRestart(run, restart, cluster.isRecordBefore(3));
+    SupersessionPlan plan =
+        RestartManager.planRestart(
+            run, restart, cluster.followsRule(ReleasedRule.SUPERSESSION_FOLLOWS_ONLY_CONSUMERS));
     event
         .setKind(EpochEvent.Kind.RESTART)
         .setTask(restart.getTask())
         .mergeFrom(RestartManager.describePlan(run, plan).build());
-    if (!cluster.isRecordBefore(5)) {
+    if (!cluster.followsRule(ReleasedRule.ATTEMPT_HISTORY_IS_OMITTED)) {
       event.setChanges(RestartManager.describeChanges(restart));
     }
     if (run.getHeader().hasPause()) {
@@ -209,7 +212,7 @@ public final class EpochManager {
               + run.getGraph().getTask(task).getName()
               + "\": it has finished, lost its worker or waits for a dependency");
     }
-    if (!live && !cluster.isRecordBefore(3)) {
+    if (!live && !cluster.followsRule(ReleasedRule.STEP_IGNORES_RESOURCES)) {
       checkPoolSlots(run, task);
       checkMemory(run, task);
     }

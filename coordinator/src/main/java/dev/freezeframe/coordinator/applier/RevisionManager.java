@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.applier;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.PlanRevision;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.Epoch;
@@ -36,7 +37,7 @@ final class RevisionManager {
     TaskGraph graph = PlanRevision.mergePlan(run.getGraph(), staged.build(revised.getSettings()));
     SupersessionPlan plan = SupersessionPlan.forRevision(run, graph, cluster);
     EpochEvent.Builder event = RestartManager.describePlan(run, plan);
-    if (!cluster.isRecordBefore(5)) {
+    if (!cluster.followsRule(ReleasedRule.ATTEMPT_HISTORY_IS_OMITTED)) {
       event.getChangesBuilder().setReplacesPlan(true);
     }
     beginEpoch(

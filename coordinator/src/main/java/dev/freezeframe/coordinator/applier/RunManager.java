@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
@@ -61,7 +62,7 @@ public final class RunManager {
     }
 
     checkStagedCount(plan, created.getTaskCount());
-    if (cluster.isRecordBefore(5)) {
+    if (cluster.followsRule(ReleasedRule.APPLIER_CHECKS_CAPACITY)) {
       checkCapacity(cluster, created.getTaskCount());
     }
     RunHeader header = createHeader(created, cluster.allocateRunNumber(), timeMs);
@@ -149,7 +150,7 @@ public final class RunManager {
             .setFailurePolicy(created.getFailurePolicy())
             .setOrdersConflictingWrites(
                 created.getOrdersConflictingWrites() && created.getSettings().hasWorkspace())
-            .setHasReusableResults(!cluster.isRecordBefore(3))
+            .setHasReusableResults(!cluster.followsRule(ReleasedRule.RESULTS_ARE_NOT_REUSABLE))
             .setConfirmsOutputs(
                 created.getConfirmsOutputs() && !created.getSettings().getIsRemoteBuild())
             .setReplaysSenders(created.getReplaysSenders())
@@ -235,7 +236,8 @@ public final class RunManager {
 
   private boolean maySucceed(Run run) {
     return (run.getGraph().isRemoteBuild() || !hasLostFinalOutput(run))
-        && (cluster.isRecordBefore(3) || !run.awaitsManifest());
+        && (cluster.followsRule(ReleasedRule.OUTDATED_MANIFEST_IS_IGNORED)
+            || !run.awaitsManifest());
   }
 
   /** Such a run goes on until a holder returns or repair reruns the producer. */
@@ -253,7 +255,7 @@ public final class RunManager {
 
   /** A later incarnation may have an empty disk, until repair has recorded its copy. */
   private boolean isUnavailable(Incarnation holder) {
-    return cluster.isRecordBefore(3)
+    return cluster.followsRule(ReleasedRule.LATER_INCARNATION_IS_HOLDER)
         ? cluster.findWorker(WorkerId.of(holder)).map(WorkerState::getFenced).orElse(true)
         : !cluster.isLive(holder);
   }

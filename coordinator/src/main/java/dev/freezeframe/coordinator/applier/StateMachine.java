@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.applier;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.protocol.Epoch;
 import dev.freezeframe.protocol.LogRecord;
@@ -57,7 +58,7 @@ public final class StateMachine {
     }
     long result = dispatchRecord(record, timeMs);
     // In format version 1, a later RUN_STOPPED_EPOCH does this. Such a log may end before it.
-    if (!cluster.isRecordBefore(2)) {
+    if (!cluster.followsRule(ReleasedRule.RUN_STOPS_BY_SEPARATE_RECORD)) {
       if (record.hasEpochCommand()) {
         runs.stopIfStepFailed(getRun(record), timeMs);
       } else if (record.hasLeaderStarted()) {

@@ -1,6 +1,7 @@
 package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskStates;
 import dev.freezeframe.protocol.Assignment;
@@ -112,7 +113,7 @@ public final class Supersession {
 
   /** Outdates the readers that a concurrent restart has computed from the previous graph. */
   static void countGraphChange(Run run, ClusterState cluster) {
-    if (!cluster.isRecordBefore(3)) {
+    if (!cluster.followsRule(ReleasedRule.GRAPH_CHANGE_IS_NOT_COUNTED)) {
       RunHeader header = run.getHeader();
       run.setHeader(header.toBuilder().setSupersessionCount(header.getSupersessionCount() + 1));
     }
@@ -153,7 +154,7 @@ public final class Supersession {
    */
   static void supersedeLiveAttempts(Run run, ClusterState cluster, Executor steps) {
     IntPredicate isLive = task -> run.getTask(task).getPhase() == TaskState.Phase.ASSIGNED;
-    if (cluster.isRecordBefore(3)) {
+    if (cluster.followsRule(ReleasedRule.END_OF_RUN_UNDOES_CONSUMERS)) {
       List<Integer> liveTasks = run.getPlacedTasks().stream().filter(isLive::test).toList();
       applyPlan(run, planEndBeforeVersion3(run, liveTasks, cluster), cluster);
     } else if (run.getLiveAttemptCount() > 0) {
@@ -228,7 +229,7 @@ public final class Supersession {
         next.setSupersededOutputs(Suspension.normalizeOutputs(attempt.getResult()));
       }
       List<FileEntry> outputs = attempt.getResult().getSaved().getBundle().getEntriesList();
-      if (!cluster.isRecordBefore(5)
+      if (!cluster.followsRule(ReleasedRule.ATTEMPT_HISTORY_IS_OMITTED)
           && attempt.hasResult()
           && outputs.size() <= MAX_FORMER_OUTPUT_COUNT) {
         superseded.setFormerOutputs(
@@ -239,7 +240,7 @@ public final class Supersession {
         superseded.setEndedAtRunningTimeMs(nowMs);
       }
       // Replicas must agree whether they have replayed an older record or loaded its snapshot.
-      if (!cluster.isRecordBefore(3)) {
+      if (!cluster.followsRule(ReleasedRule.EARLIER_ATTEMPTS_ARE_TRUNCATED)) {
         superseded.setSupersessionCause(cause);
       }
       next.setPhase(TaskState.Phase.PENDING)
@@ -249,7 +250,8 @@ public final class Supersession {
                   .setCreatedAtRunningTimeMs(nowMs))
           .addEarlier(superseded);
     }
-    if (cluster.isRecordBefore(3) && next.getEarlierCount() > MAX_EARLIER_ATTEMPTS) {
+    if (cluster.followsRule(ReleasedRule.EARLIER_ATTEMPTS_ARE_TRUNCATED)
+        && next.getEarlierCount() > MAX_EARLIER_ATTEMPTS) {
       next.removeEarlier(0);
     }
     if (state.getPhase() == TaskState.Phase.ASSIGNED && cluster.isLive(attempt.getWorker())) {

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.applier;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.PlanRevision;
 import dev.freezeframe.coordinator.state.Reachability;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
@@ -93,7 +94,11 @@ public final class SupersessionPlan {
       AttemptState.SupersessionCause cause,
       ClusterState cluster) {
     SupersessionPlan plan =
-        new SupersessionPlan(run, cluster.isRecordBefore(3), Exemption.NONE, false);
+        new SupersessionPlan(
+            run,
+            cluster.followsRule(ReleasedRule.SUPERSESSION_FOLLOWS_ONLY_CONSUMERS),
+            Exemption.NONE,
+            false);
     roots.forEach(root -> plan.causesByRoot.put(root, cause));
     roots.forEach(root -> plan.addTask(root, false));
     // A verdict only continues a supersession that has already undone those receivers.
@@ -205,7 +210,11 @@ public final class SupersessionPlan {
   /** Plans a new verdict on {@code task}, which has gained a dependency. */
   static SupersessionPlan forChangedView(Run run, int task, ClusterState cluster) {
     SupersessionPlan plan =
-        new SupersessionPlan(run, cluster.isRecordBefore(3), Exemption.NONE, false);
+        new SupersessionPlan(
+            run,
+            cluster.followsRule(ReleasedRule.SUPERSESSION_FOLLOWS_ONLY_CONSUMERS),
+            Exemption.NONE,
+            false);
     plan.addTask(task, true);
     return plan;
   }
@@ -213,7 +222,11 @@ public final class SupersessionPlan {
   /** Plans the change to the {@code revised} graph, in which every task has other files. */
   static SupersessionPlan forRevision(Run run, TaskGraph revised, ClusterState cluster) {
     SupersessionPlan plan =
-        new SupersessionPlan(run, cluster.isRecordBefore(3), Exemption.NONE, false);
+        new SupersessionPlan(
+            run,
+            cluster.followsRule(ReleasedRule.SUPERSESSION_FOLLOWS_ONLY_CONSUMERS),
+            Exemption.NONE,
+            false);
     for (int task = 0; task < run.getGraph().getTaskCount(); task++) {
       plan.addTask(
           task,

@@ -3,6 +3,7 @@ package dev.freezeframe.coordinator.applier;
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.GraphChanges;
 import dev.freezeframe.coordinator.state.RefusalException;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.RunStates;
 import dev.freezeframe.coordinator.state.TaskGraph;
@@ -118,7 +119,7 @@ public final class VerdictManager {
     if (!attempts.isDurable(cached.getSaved())) {
       return Optional.of("a copy of the cached result was lost");
     }
-    return cluster.isRecordBefore(3)
+    return cluster.followsRule(ReleasedRule.CACHE_IGNORES_DEBUGGER)
         ? Optional.empty()
         : RunStates.findDebuggerInterest(run.getHeader(), run.getGraph().getTaskName(task));
   }
@@ -162,7 +163,7 @@ public final class VerdictManager {
   }
 
   private TaskGraph extendGraph(Run run, Map<Integer, AddedInputs> addedByTask) {
-    return cluster.isRecordBefore(3)
+    return cluster.followsRule(ReleasedRule.DYNDEP_EDGES_ARE_PERMANENT)
         ? GraphChanges.addInputs(run.getGraph(), addedByTask)
         : GraphChanges.addDiscoveredInputs(run.getGraph(), addedByTask);
   }

@@ -2,6 +2,7 @@ package dev.freezeframe.coordinator.applier;
 
 import dev.freezeframe.coordinator.state.ClusterState;
 import dev.freezeframe.coordinator.state.GraphChanges;
+import dev.freezeframe.coordinator.state.ReleasedRule;
 import dev.freezeframe.coordinator.state.Run;
 import dev.freezeframe.coordinator.state.TaskGraph;
 import dev.freezeframe.protocol.AddedInputs;
@@ -32,7 +33,9 @@ public final class WriteConflicts {
    */
   public static void orderAfterOtherWriters(Run run, int task, ClusterState cluster) {
     BitSet writers =
-        cluster.isRecordBefore(3) ? run.findOtherWriters(task) : run.findOverlappingWriters(task);
+        cluster.followsRule(ReleasedRule.ONLY_EQUAL_PATHS_CONFLICT)
+            ? run.findOtherWriters(task)
+            : run.findOverlappingWriters(task);
     if (writers.isEmpty()) {
       return;
     }
@@ -58,7 +61,7 @@ public final class WriteConflicts {
    * suffices.
    */
   static void repeatFailedWriters(Run run, ClusterState cluster) {
-    if (cluster.isRecordBefore(3)
+    if (cluster.followsRule(ReleasedRule.ONLY_EQUAL_PATHS_CONFLICT)
         || !run.getHeader().getOrdersConflictingWrites()
         // The sandbox of the failure is what that policy is for.
         || run.getHeader().getFailurePolicy() == FailurePolicy.FAILURE_POLICY_HOLD) {

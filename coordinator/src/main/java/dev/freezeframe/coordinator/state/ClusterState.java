@@ -133,7 +133,9 @@ public final class ClusterState {
     }
     for (Run run : runs.values()) {
       RunHeader header = run.getHeader();
-      if (RunStates.isRunning(header) || (RunStates.isFinished(header) && !isRecordBefore(3))) {
+      if (RunStates.isRunning(header)
+          || (RunStates.isFinished(header)
+              && !followsRule(ReleasedRule.CLOCK_STEP_AGES_FINISHED_RUNS))) {
         RunHeader.Builder moved =
             header.toBuilder().setTransitionTimeMs(header.getTransitionTimeMs() + stepMs);
         if (header.getRetentionStartTimeMs() != 0) {
@@ -167,13 +169,9 @@ public final class ClusterState {
     recordFormatVersion = batch.getFormatVersion();
   }
 
-  /**
-   * Returns whether the record that is being applied has a format version before {@code
-   * formatVersion}. Such a record keeps the effect that it had in its release, because later
-   * records of its log depend on it.
-   */
-  public boolean isRecordBefore(int formatVersion) {
-    return recordFormatVersion < formatVersion;
+  /** Returns whether the record that is being applied is from a release that had {@code rule}. */
+  public boolean followsRule(ReleasedRule rule) {
+    return recordFormatVersion < rule.endFormatVersion;
   }
 
   /** Returns the running time of {@code run} at the record that is being applied. */
