@@ -115,10 +115,70 @@ With four real workers, `submit --submissions 3` took 1,056 ms at the median and
 One replica with 960,000 tasks, a snapshot of 220 MB and 123 MB of log on disk took 13.7 s until it led, at a load of 290. Its profile is flat: 3.1 s of collection pauses, 3.1 s of CPU time on the control thread (a quarter for the snapshot's indexes, the rest for the log),
 4.6 s for parsing on all cores, 1.5 s for reading the log and 1 s for the start. A heap of 4 GiB with a young generation of up to 1 GiB cut the pauses to 1.9 s, and took 12.8 s. It was not kept, since young pauses would grow and delay freezes.
 
+## After the fourth release
+
+Commit 69ac3ce9 alternated with b67596da on 32 idle cores, with 5,000 **simulated** workers. Each run was `farm --runs 5 --large-tasks 10000 --restart-replicas`, then
+`coordinator --scale 2 --pauses 20 --cycles 0 --builds 2`. The host withheld 188 to 356 CPU seconds from the first two old runs and the first new one, and under 10 from the others.
+
+| | 69ac3ce9 | b67596da | Change |
+| --- | --- | --- | --- |
+| A small run's slowest command while 60,000 live attempts are cancelled, ms | 499, 454, 478 | 149, 90, 73 | Slices |
+| The same during builds | 386, 290, 139 | 165, 108, 123 | All |
+| Completions per second of one run, the better of two builds | 7,223, 9,668, 11,507 | 10,758, 14,577, 16,069 | The simulated workers, and fewer lookups |
+| Restart of all replicas with 210,000 tasks, 75,000 of them live, s | 13.3, 13.9, 11.3 | 14.3, 10.1, 9.5 | Raft's handshakes |
+
+Each of the last two rows' changes was not timed by itself, apart from the profiles below.
+
+### The end of a run
+
+| Option | Verdict |
+| --- | --- |
+| A fork, as for a restart | It copies the whole run first, and the listeners, which are most of the cost, still hear of every attempt in one step. Not built. |
+| Apply everything, and tell the listeners in slices | They would act on state of which they have not heard. Not built. |
+| Change the header at once, and each attempt as a step of the run's backlog | Chosen. Every listener has dropped the run by then, and the attempts are independent. |
+
+The scheduler still releases all reservations in one step, and a failure that a verdict or a resume causes is not sliced.
+A fence during the slices applies the rest at once.
+
+### One run's rate was a fault of the simulation
+
+`coordinator` cancels 30,000 attempts before its builds. Repair then asks each worker for each attempt's log, which simulated workers could not answer, so every pass repeated all calls and logged each failure.
+That was 25% of the CPU time of the leader's virtual threads, and much of its data event loops. Simulated workers now answer, and batch their specification calls as real ones do.
+The calls still happen once, one per attempt, beside the first build.
+
+### Where a completion's time goes
+
+The leader's CPU time for 762,000 tasks in 202 runs on 2,000 workers, at 69ac3ce9 on eight loaded cores, from a sampling profiler:
+
+| Threads | Seconds |
+| --- | --- |
+| Control | 36 |
+| Control event loops: TLS and sockets | 39 |
+| Specification calls: virtual threads and data event loops | 51 |
+| Garbage collection | 39 |
+| JIT compilers | 31 |
+| Raft, snapshots and storage maintenance | 23 |
+| For comparison: the whole leader; each follower; the simulated workers | 289; 102; 254 |
+
+The control thread's profile is flat, and falls on the first access to each object. What had over 2% and no reason to exist is gone: four lookups of each holder, a scan of all workers for each cluster view and each status,
+and a cache miss in each comparison of a ready queue. Together they were about a tenth of its samples.
+
+### The restart is mostly TLS handshakes
+
+**A wrong guess:** the time was attributed to loading the state. With a fifth of the tasks, a restart still takes 10 s at 5,000 workers, where 15,000 handshakes meet three cold JVMs.
+With 2,000 workers on loaded cores, a replica spent 5.6 s on verifying certificates, 5 s on its event loops and 12 s in its JIT compilers.
+
+The replicas' own handshakes waited in the same queue, and no snapshot is loaded before they have finished. They now have their own threads. In the last two new runs above, the replicas were connected 3 to 5 s after the kill,
+a leader was elected after 7 s, and the freeze followed 2 to 3 s later. On eight saturated cores the change showed no gain, in one run each.
+
+Loading 760,000 tasks by itself, on eight cores with two other replicas, cost 2.3 s of CPU time on the control thread, 3.6 s for parsing, 9.4 s for garbage collection (3.4 s of pauses) and 12.5 s in the JIT compilers.
+A task is 240 bytes in a snapshot, and 2,300 bytes in 47 objects on the heap. An initial heap of 3 GiB halved the pauses in one run at a load of 140, which is too little evidence for a rule in the launcher.
+
 ## The next limits
 
-1. The control thread spends 37 to 50 µs per task on loaded cores, with no method above 4%, mostly in hash lookups by worker and run. Much more needs the state divided by run.
-2. A restart parses and indexes every finished task. 8 s needs finished runs to stay serialized until they are read, and a replay in parallel by run.
-3. The collector: pauses of 17 ms at the median and up to 157 ms on loaded cores, and concurrent marking that takes over half as much CPU time as the control thread.
+1. **Completions.** All processes of the simulation together use about 1 ms of CPU time per task, so 25,000 per second would take 25 of the 32 shared cores. The control thread's 40 µs per task allow no more than that rate either.
+   Much more needs the state divided by run, and specifications that travel with their assignments.
+2. **The restart.** It exceeds 8 s even with 210,000 tasks. Replicas could refuse workers until Raft has a leader, followers could defer theirs, and certificates could be verified by OpenSSL, as on workers (43% of that work is the JDK's signature check).
+   The state's share needs finished runs to stay serialized until they are read, which would also cut the heap and the collector's work to a fraction.
+3. The collector's pauses, of 17 ms at the median and up to 157 ms on loaded cores.
 4. A command's two commits each wait for the earlier batches, one of which can take 50 ms.
-5. A cancellation tells every listener about every live attempt in one step, which delayed another run by 460 ms at 81,000 attempts.

@@ -19,3 +19,11 @@ produced the same state after each one, apart from the format version and the ne
 
 A resume now fails a run whose task had failed under a step. The separate record `run_stopped_epoch` could not simply be deleted: in an old
 log, other records can lie between the resume and it. So the new rule applies only to entries of version 2.
+
+## One list of the released rules
+
+No release needs a reader of its own, since protobuf parses them all. What differs is the effect of a record, which the appliers selected in 30 places by a bare version number.
+A package with the old appliers would have copied most of each manager, because the differences are single conditions. `ReleasedRule` names the 18 differences instead.
+The blob store's upgrade (`StoreLayout`) and the Ninja history's (`StateDirectory`) stay in their modules, which cannot share a package with the coordinator.
+
+The archive of 69ac3ce9 adds open runs, replays, priorities, co-owners and a quota. It has no Bazel build, duplicate or moved attempt.
