@@ -27,3 +27,6 @@ A package with the old appliers would have copied most of each manager, because 
 The blob store's upgrade (`StoreLayout`) and the Ninja history's (`StateDirectory`) stay in their modules, which cannot share a package with the coordinator.
 
 The archive of 69ac3ce9 adds open runs, replays, priorities, co-owners and a quota. It has no Bazel build, duplicate or moved attempt.
+
+As a check of that change and of the sliced end of a run, the simulator of 69ac3ce9 wrote 497,424 records of 32 kinds for 1,200 seeds, with a checksum of the state after each. The present appliers reproduced every checksum.
+With the same records relabelled as version 2 or 4, the old and the present appliers also agreed.
