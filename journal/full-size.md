@@ -79,3 +79,83 @@ that found their worker's disk full. It began seconds after the first build was 
 
 **Question.** What do the build, its tail and the freeze take after the changes to the scheduler and the stop, also with 30,000 live tasks? Does the build verify with 1% slow machines and 5% destroyed, and what does that cost?
 Twelve machines have no tail, and a p99 over the slowest of 496 machines cannot be measured on fewer.
+
+**Setup.** Commit e7f39f4d, on new machines of the same kind and number. Each build had a new cluster with empty data directories. Two settings of the machines differ from the earlier tables, so not all of the gain is the code's:
+the page cache was [full at the start](twelve-machines.md#what-the-workers-cpu-time-consists-of), and the kernel's dirty limits were [40 and 60%](cost-per-byte.md). On twelve machines, the first took the workers from 13-14 to 10-11 CPU s per GB, and the second
+took the bytes written from 3.3 to 2.3 times the output. Each figure is from one run.
+
+```sh
+benchmarks/run nightly --seed 1 --debug-link --duration-estimates --cores 1984 --machines 496
+benchmarks/run nightly --seed 2 --debug-link --duration-estimates --cores 1984 --machines 496 --pauses 300 --interval-ms 220
+benchmarks/run nightly --seed 1 --debug-link --duration-estimates --cores 1984 --machines 496 --hold-link-s 30    # with faults
+```
+
+### The main job: 125 s, 1.59 times its limit
+
+The limit is the same critical path of 78.6 s. The run was created 3.7 s after the client's start, and succeeded 121 s later. Its checks passed, and 26 tasks ran again: the restart, and moves with their receivers.
+
+| Phase | Attempts | Half of the machines done | 90% | Last | Fetching inputs | Command | Saving |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Compile | 24,003 | 78 | 84 | 94 | 0.0 / 0.6 | 2.4 / 32.8 | 0.0 / 11.8 |
+| Link | 1,501 | 62 | 89 | 110 | 2.5 / 9.9 | 2.6 / 22.6 | 2.0 / 16.2 |
+| Test | 4,511 | 89 | 97 | 119 | 1.0 / 7.2 | 2.7 / 24.6 | 2.0 / 16.3 |
+| All | 30,027 | 89 | **97** | **119** | 0.1 / 5.6 | 2.4 / 31.0 | 0.1 / 13.5 |
+
+| Until 90% of the machines were done | Share of all cores | CPU s |
+| --- | --- | --- |
+| Tasks and the kernel | 52% | 99,400 |
+| The tunnel | 7% | 12,900 |
+| **The workers' own processes**, 47% of it in the kernel | **17%** | **32,000** |
+| Withheld by the hosts | 7% | 13,500 |
+| Waiting for the disk, which was busy 12% of the time | 0.2% | 400 |
+| Idle, two thirds of it after second 75 | 18% | 34,100 |
+
+The machines sent 4.0 TB and wrote 6.1 TB, which is 2.0 times the output. The workers used 10.7 CPU s per GB.
+
+| | First table | Second | Now | Required |
+| --- | --- | --- | --- | --- |
+| Build over its limit | 2.24x | 1.89x | 1.59x | 1.3x |
+| Tail, s | 52 | 33 | 22 | 12 |
+| Workers' CPU s per GB | 17 | 12.4 | 10.7 | 8 |
+| Written over output | 3.9x | 3.1x | 2.0x | 2.7x |
+| Submission until the first task starts, s | 3.9 | 3.4 | 3.8, 3.1 | 2 |
+
+**What stands in the way of 1.3x, which is 102 s.** The machines are over 87% busy until second 75, and 90% of them are done 101 s after the client's start. So the tail would have to vanish, or the busy phase shrink.
+The workers' share of that phase is a sixth, so even 8 s per GB gains only 4 s. The last machine took 39 s to save one test's output, and the second last 20 s to fetch a link's inputs. Their hosts withheld only 5% of the CPU time,
+so the paths or their peers were slow, and neither attempt was moved. The second build had a tail of 6 s on the run's clock, but its saves went on during the pauses.
+
+### The freeze: p99 of 346 ms
+
+| Milliseconds | Samples | p50 | p99 | Slowest | Second table |
+| --- | --- | --- | --- | --- | --- |
+| From a random pause, second build | 198 | 163 | **346** | 349 | 94, 270, 314 |
+| Bare flat broadcast during that build | 432 | 123 | 266 | 313 | 71, 226, 336 |
+| The same during the first build | 294 | 136 | 348 | 415 | 77, 193, 260 |
+| From the breakpoint, once per build | 2 | 208, 127 | | | 208, 206 |
+| Its inspection; its restart | 2 | 91, 70; 180, 131 | | | |
+
+The build ended after 198 of the 300 pauses, so the p99 is the second slowest. None missed, the checks passed, and no pause discarded an attempt.
+
+| In those pauses | p50 | p99 |
+| --- | --- | --- |
+| Committing the pause; committing `frozen` | 4; 4 | 93; 42 |
+| Half of the workers have acknowledged | 31 | 98 |
+| 90% | 43 | 116 |
+| The last | 130 | 257 |
+| Of the last worker's time: network, relay and waiting for a CPU | 130 | 255 |
+| Of the last worker's time: confirming the stop | 2 | 46 |
+
+**The freeze is slower than in the second table, and so is the bare broadcast.** The ratio at p99 went from 1.2 to 1.3. These were other hosts, and no run separates them from the changes of code and settings.
+What stands in the way of 200 ms is that one of 496 machines answers a bare packet that late. In 3 of the 11 slowest pauses, the last machine's host withheld 16 to 40% of the CPU time in that second, against a median of 2%; in the other 8 it withheld less than 10%.
+The leader counted 13 to 27 TCP timeouts per second, so lost or delayed packets in the tunnel remain a candidate, and a directive on two paths the untried remedy.
+Ten of those 11 pauses also waited 26 to 112 ms for their commit, five of them while the leader's host withheld 12 to 23%.
+
+### With faults: a stall
+
+Thirteen machines were destroyed during a freeze of 30 s, and twelve 25 s after it. Five machines were to be five times slower: their disk and network were capped at a fifth, and their workers shared one core with a busy loop.
+
+The restart and the resume worked, and the work of the destroyed machines was redone: 29,896 tasks had succeeded 135 s of running time after the submission. **Then the build stalled, and was abandoned after another 130 s, so nothing was verified.**
+The first 20 attempts on the slow machines were still computing. Tasks have idle priority, so the busy loop left them about 0.3% of a core, and not the fifth that the setup intended. That was an error of the setup,
+but any machine with a runaway process on each core is like that, and the leader neither named those machines nor moved their attempts.
+
+The budget did not allow 30,000 live tasks or a repetition at this size.
