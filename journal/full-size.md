@@ -81,7 +81,7 @@ that found their worker's disk full. It began seconds after the first build was 
 Twelve machines have no tail, and a p99 over the slowest of 496 machines cannot be measured on fewer.
 
 **Setup.** Commit e7f39f4d, on new machines of the same kind and number. Each build had a new cluster with empty data directories. Two settings of the machines differ from the earlier tables, so not all of the gain is the code's:
-the page cache was [full at the start](twelve-machines.md#what-the-workers-cpu-time-consists-of), and the kernel's dirty limits were [40 and 60%](cost-per-byte.md). On twelve machines, the first took the workers from 13-14 to 10-11 CPU s per GB, and the second
+the page cache was [full at the start](twelve-machines.md#what-the-workers-cpu-time-consists-of), and the kernel's dirty limits were [40 and 60%](cost-per-byte.md#the-written-bytes). On twelve machines, the first took the workers from 13-14 to 10-11 CPU s per GB, and the second
 took the bytes written from 3.3 to 2.3 times the output. Each figure is from one run.
 
 ```sh
@@ -108,7 +108,7 @@ The limit is the same critical path of 78.6 s. The run was created 3.7 s after t
 | **The workers' own processes**, 47% of it in the kernel | **17%** | **32,000** |
 | Withheld by the hosts | 7% | 13,500 |
 | Waiting for the disk, which was busy 12% of the time | 0.2% | 400 |
-| Idle, two thirds of it after second 75 | 18% | 34,100 |
+| Idle, three fifths of it after second 75 | 18% | 34,100 |
 
 The machines sent 4.0 TB and wrote 6.1 TB, which is 2.0 times the output. The workers used 10.7 CPU s per GB.
 
@@ -147,8 +147,8 @@ The build ended after 198 of the 300 pauses, so the p99 is the second slowest. N
 
 **The freeze is slower than in the second table, and so is the bare broadcast.** The ratio at p99 went from 1.2 to 1.3. These were other hosts, and no run separates them from the changes of code and settings.
 What stands in the way of 200 ms is that one of 496 machines answers a bare packet that late. In 3 of the 11 slowest pauses, the last machine's host withheld 16 to 40% of the CPU time in that second, against a median of 2%; in the other 8 it withheld less than 10%.
-The leader counted 13 to 27 TCP timeouts per second, so lost or delayed packets in the tunnel remain a candidate, and a directive on two paths the untried remedy.
-Ten of those 11 pauses also waited 26 to 112 ms for their commit, five of them while the leader's host withheld 12 to 23%.
+The leader counted 13 to 27 TCP timeouts per second, so lost or delayed packets in the tunnel remain a candidate.
+Ten of those 11 pauses also waited 26 to 112 ms for their commit, four of them while the leader's host withheld 18 to 23%.
 
 ### With faults: a stall
 
