@@ -13,6 +13,9 @@ public interface FrameHandler {
     return Duration.ZERO;
   }
 
+  /** Called when a persistent connection that is not open has failed to connect or authenticate. */
+  default void onAttemptFailed() {}
+
   /** Called once both ends are authenticated, before any frame. The connection is writable. */
   default void onOpen(FrameConnection connection) {}
 

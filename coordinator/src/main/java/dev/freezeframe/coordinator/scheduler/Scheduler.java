@@ -59,6 +59,10 @@ public final class Scheduler implements StateListener, SessionListener {
   private final CoalescedAction pass;
   private final DeadlockResolver deadlocks;
   private final PartitionResolver partitions;
+
+  /** Their delay keeps a run's clock from advancing, but moves no attempt. */
+  private final Set<WorkerId> slowlyConnectingWorkers = new HashSet<>();
+
   private final AssignmentProposer assignments;
   private final PlacementPass placementPass;
   private final LateAttempts lateAttempts;
@@ -320,6 +324,7 @@ public final class Scheduler implements StateListener, SessionListener {
           });
     }
     partitions.removeWorker(session.getWorker());
+    slowlyConnectingWorkers.remove(session.getWorker());
     health.slowMachines.removeWorker(session.getWorker());
     onWorkerChanged(session.getWorker());
   }
@@ -341,6 +346,11 @@ public final class Scheduler implements StateListener, SessionListener {
             .filter(peer -> !peer.equals(session.getWorker()))
             .toList(),
         request.getUnreachable().getIsolated());
+    if (request.getUnreachable().getOpeningWorkersList().stream().anyMatch(this::isConnectedAt)) {
+      slowlyConnectingWorkers.add(session.getWorker());
+    } else {
+      slowlyConnectingWorkers.remove(session.getWorker());
+    }
   }
 
   private boolean isConnectedAt(WorkerAddress address) {
@@ -391,7 +401,7 @@ public final class Scheduler implements StateListener, SessionListener {
 
   /** Returns whether {@code worker} cannot connect to another worker that has a session. */
   public boolean hasUnreachablePeer(WorkerId worker) {
-    return partitions.hasReport(worker);
+    return partitions.hasReport(worker) || slowlyConnectingWorkers.contains(worker);
   }
 
   private boolean doReceiversHoldMemory() {

@@ -171,6 +171,22 @@ final class RunClockTest {
   }
 
   @Test
+  void clockStandsStillWhileTheConnectionOfAFetchingWorkerIsOpening() {
+    SimulatedWorker holder = List.copyOf(simulation.getWorkers()).getLast();
+    simulation.fetchBlockedTasks.add(0);
+    startIdleChannel(Duration.ofSeconds(2), /* repeatCount= */ 1);
+
+    scenario
+        .getWorkerOf(0)
+        .setUnreachablePeers(
+            UnreachablePeers.newBuilder().addOpeningWorkers(holder.getAddress()).build());
+    simulation.runFor(Duration.ofMillis(2500));
+    scenario.getWorkerOf(0).setUnreachablePeers(UnreachablePeers.getDefaultInstance());
+
+    assertTimeoutExpiresAfter(Duration.ofMillis(500));
+  }
+
+  @Test
   void clockStandsStillWhileAFetchingWorkerCannotConnectToALiveOne() {
     SimulatedWorker holder = List.copyOf(simulation.getWorkers()).getLast();
     simulation.fetchBlockedTasks.add(0);

@@ -147,6 +147,7 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
       handler.onClosed(connection, cause);
     } else {
       failedHandshakeCount++;
+      handler.onAttemptFailed();
     }
   }
 
@@ -187,6 +188,10 @@ final class PersistentConnection implements FrameConnection, FrameHandler {
   private void completeAttempt(Future<Channel> socket, boolean isProbe) {
     if (!socket.isSuccess()) {
       logFailure(socket.cause());
+      // Attempts overlap, so another one may have connected meanwhile.
+      if (current == null) {
+        handler.onAttemptFailed();
+      }
     } else if (!needsConnection() || (retransmitting && isProbe)) {
       retransmitting = false;
       var _ = socket.getNow().close();

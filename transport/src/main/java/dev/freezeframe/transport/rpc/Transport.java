@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /** One node's connections to other nodes, all with mutual TLS and behind one listening port. */
 public interface Transport extends AutoCloseable {
   /** The version of all messages between nodes. Nodes with different versions do not connect. */
-  int PROTOCOL_VERSION = 7;
+  int PROTOCOL_VERSION = 8;
 
   NodeIdentity getIdentity();
 

@@ -4,10 +4,12 @@ import dev.freezeframe.protocol.ControlThread;
 import dev.freezeframe.protocol.UnreachablePeers;
 import dev.freezeframe.protocol.WorkerAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Finds the workers to which this one cannot connect. While there is one, it also connects to its
@@ -26,6 +28,9 @@ final class PartitionDetector {
 
   /** When each connection that is not open was created or closed. */
   private final Map<WorkerAddress, Long> outageStartNanos = new LinkedHashMap<>();
+
+  /** When each of those first failed. One that is only slow to open has no entry. */
+  private final Map<WorkerAddress, Long> failureNanos = new HashMap<>();
 
   private List<WorkerAddress> peers = List.of();
   private Consumer<UnreachablePeers> listener = _ -> {};
@@ -51,9 +56,16 @@ final class PartitionDetector {
     scheduleCheck();
   }
 
+  /** The connection has closed, or an attempt to open it has failed. */
+  void recordFailure(WorkerAddress worker) {
+    failureNanos.putIfAbsent(worker, thread.getNanoTime());
+    beginOutage(worker);
+  }
+
   /** The connection has opened, or has been given up. */
   void endOutage(WorkerAddress worker) {
     outageStartNanos.remove(worker);
+    failureNanos.remove(worker);
   }
 
   private void scheduleCheck() {
@@ -67,11 +79,10 @@ final class PartitionDetector {
     isCheckScheduled = false;
     UnreachablePeers current =
         UnreachablePeers.newBuilder()
-            .addAllWorkers(
-                outageStartNanos.keySet().stream()
-                    .filter(this::isUnreachable)
-                    .limit(MAX_REPORTED_COUNT)
-                    .toList())
+            .addAllWorkers(selectOutages(this::isUnreachable))
+            .addAllOpeningWorkers(
+                selectOutages(
+                    worker -> hasLasted(outageStartNanos, worker) && !isUnreachable(worker)))
             // A peer that has just been announced does not end the isolation until it has answered.
             .setIsolated(
                 peers.stream().anyMatch(this::isUnreachable)
@@ -87,8 +98,16 @@ final class PartitionDetector {
     scheduleCheck();
   }
 
+  private List<WorkerAddress> selectOutages(Predicate<WorkerAddress> filter) {
+    return outageStartNanos.keySet().stream().filter(filter).limit(MAX_REPORTED_COUNT).toList();
+  }
+
   private boolean isUnreachable(WorkerAddress worker) {
-    Long startNanos = outageStartNanos.get(worker);
+    return hasLasted(failureNanos, worker);
+  }
+
+  private boolean hasLasted(Map<WorkerAddress, Long> startNanosByWorker, WorkerAddress worker) {
+    Long startNanos = startNanosByWorker.get(worker);
     return startNanos != null && thread.getNanoTime() - startNanos >= MIN_OUTAGE_DURATION.toNanos();
   }
 }

@@ -156,8 +156,8 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
 
     OutgoingConnection(WorkerAddress worker) {
       this.worker = worker;
+      loop.execute(() -> partitions.beginOutage(worker));
       handshakes.addHandshake(this);
-      setOpen(false);
     }
 
     void markIdle() {
@@ -178,7 +178,7 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
         if (!closed) {
           isOpen = open;
           loop.execute(
-              open ? () -> partitions.endOutage(worker) : () -> partitions.beginOutage(worker));
+              open ? () -> partitions.endOutage(worker) : () -> partitions.recordFailure(worker));
         }
       }
     }
@@ -211,6 +211,11 @@ final class PeerConnections implements PeerNetwork, AutoCloseable {
       handshakes.removeHandshake(this);
       setOpen(true);
       loop.execute(() -> hub.handleConnected(worker));
+    }
+
+    @Override
+    public void onAttemptFailed() {
+      setOpen(false);
     }
 
     @Override
