@@ -72,7 +72,7 @@ final class BlobIndex {
   /** Estimates the heap that the pinned and reserved blobs take, here and in their users. */
   synchronized long estimateReferencedMemoryBytes() {
     long blobCount = referenceCounts.size();
-    return blobCount * PinnedBundles.BLOB_MEMORY_BYTES
+    return blobCount * PinIndex.BLOB_MEMORY_BYTES
         + (totalReferenceCount - blobCount) * RESERVATION_MEMORY_BYTES;
   }
 

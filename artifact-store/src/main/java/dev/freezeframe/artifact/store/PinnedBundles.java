@@ -1,8 +1,7 @@
 package dev.freezeframe.artifact.store;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
+import dev.freezeframe.artifact.store.PinIndex.PinnedBlob;
 import dev.freezeframe.files.Digests;
 import dev.freezeframe.files.FileTrees;
 import dev.freezeframe.protocol.Bundle;
@@ -25,9 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,44 +38,15 @@ public final class PinnedBundles implements Closeable {
 
   private static final long MIN_COMPACTION_BYTES = 4 << 20;
 
-  /** An upper bound on what the log spends on one reference to a blob. */
-  private static final int REFERENCE_BYTES = 64;
-
-  /** An estimate of the heap that a pinned blob takes here and in the {@link BlobIndex}. */
-  static final int BLOB_MEMORY_BYTES = 512;
-
-  /** The heap of one element of a pin's list of blobs. */
-  private static final int REFERENCE_MEMORY_BYTES = 4;
-
   /** A save of fewer blobs takes too little heap to be refused before its pin. */
   private static final int MIN_LIMITED_SAVE_BLOB_COUNT = 10_000;
 
   /** Saves in progress may exceed the capacity of the pins by a fifth, to 80% of the heap. */
   private static final int CAPACITY_TO_EXCESS_RATIO = 5;
 
-  private record Pin(List<Digest> blobs, long revision, long pinnedNanos) {}
-
-  private static final class PinnedBlob {
-    /** Shared by all pins of the blob, since successive uploads have most blobs in common. */
-    final Digest digest;
-
-    int pinCount;
-
-    /** The offset of the record of a small blob. */
-    OptionalLong logOffset = OptionalLong.empty();
-
-    /** Set once the synced file is gone. A fetch may bring another, but does not sync it. */
-    volatile boolean discarded;
-
-    PinnedBlob(Digest digest) {
-      this.digest = digest;
-    }
-  }
-
   private final BlobStore store;
   private final Incarnation incarnation;
-  private final Map<String, Pin> pins = new HashMap<>();
-  private final Map<Digest, PinnedBlob> pinnedBlobs = new ConcurrentHashMap<>();
+  private final PinIndex index;
 
   /** The bundles whose records may be missing from the disk, until the log is rewritten. */
   private final Set<String> unsyncedBundles = new HashSet<>();
@@ -87,11 +54,6 @@ public final class PinnedBundles implements Closeable {
   private final Runnable damageListener;
   private final PinLog log;
   private final long memoryCapacityBytes;
-  private long referenceCount;
-  private long lastRevision;
-
-  /** An estimate of the size of the log after compaction. */
-  private long liveLogBytes;
 
   /**
    * Restores the pins of {@code store}, which needs no free space.
@@ -109,6 +71,7 @@ public final class PinnedBundles implements Closeable {
       throws IOException {
     this.memoryCapacityBytes = memoryCapacityBytes;
     this.store = store;
+    this.index = new PinIndex(store);
     this.incarnation = incarnation;
     this.damageListener = damageListener;
     Map<Digest, Long> logOffsets = new HashMap<>();
@@ -119,11 +82,11 @@ public final class PinnedBundles implements Closeable {
               if (record.hasBlob()) {
                 logOffsets.put(Digests.computeDigest(record.getBlob()), offset);
               } else {
-                replayRecord(record, followsDamage);
+                index.replayRecord(record, followsDamage);
               }
             });
     Set<Digest> syncedBlobs = store.getSyncer().syncPinnedBlobs(listLargeBlobs());
-    for (PinnedBlob blob : pinnedBlobs.values()) {
+    for (PinnedBlob blob : index.getBlobs()) {
       Long logOffset = logOffsets.get(blob.digest);
       if (logOffset != null) {
         store.getSmallBlobMover().addLoggedBlob(blob.digest, logOffset);
@@ -135,9 +98,9 @@ public final class PinnedBundles implements Closeable {
     tryCompactLog();
     store.setCorruptionListener(
         digest -> {
-          PinnedBlob blob = pinnedBlobs.get(digest);
-          if (blob != null) {
-            blob.discarded = true;
+          Optional<PinnedBlob> blob = index.findBlob(digest);
+          if (blob.isPresent()) {
+            blob.get().discarded = true;
             damageListener.run();
           }
         });
@@ -146,24 +109,6 @@ public final class PinnedBundles implements Closeable {
   /** Returns the heap that the index of the pinned blobs may take. */
   public static long getMemoryCapacityBytes() {
     return Runtime.getRuntime().maxMemory() / 3 * 2;
-  }
-
-  /**
-   * A record that follows damage may not be a real one, so it only adds to the pins. The leader
-   * collects a pin that comes back.
-   */
-  private void replayRecord(PinRecord record, boolean followsDamage) throws IOException {
-    if (record.hasPin()) {
-      String bundleId = record.getPin().getBundleId();
-      Set<Digest> blobs = new LinkedHashSet<>(followsDamage ? listBlobs(bundleId) : List.of());
-      blobs.addAll(record.getPin().getBlobsList());
-      addPin(bundleId, blobs);
-    } else if (!followsDamage) {
-      if (!record.hasUnpinnedBundleId()) {
-        throw new IOException("the pin log has a record of an unknown kind");
-      }
-      releasePin(pins.remove(record.getUnpinnedBundleId()));
-    }
   }
 
   /**
@@ -222,8 +167,7 @@ public final class PinnedBundles implements Closeable {
 
   /** Returns the blobs of a bundle, or nothing if it is not pinned. */
   public synchronized List<Digest> listBlobs(String bundleId) {
-    Pin pin = pins.get(bundleId);
-    return pin == null ? List.of() : pin.blobs();
+    return index.listBlobs(bundleId);
   }
 
   /** Returns the inventory of {@code bundleIds}, after opening the file of each large blob. */
@@ -243,7 +187,7 @@ public final class PinnedBundles implements Closeable {
   }
 
   public synchronized PinInventory getInventory() {
-    return getInventory(pins.keySet());
+    return getInventory(index.getBundleIds());
   }
 
   private synchronized PinInventory getInventory(Set<String> bundleIds) {
@@ -255,20 +199,9 @@ public final class PinnedBundles implements Closeable {
             .setCapacityBytes(store.getSpace().getCapacityBytes());
     long nowNanos = System.nanoTime();
     for (String bundleId : bundleIds) {
-      Pin pin = pins.get(bundleId);
-      if (pin != null) {
-        inventory.addPins(
-            PinStatus.newBuilder()
-                .setBundleId(bundleId)
-                .setRevision(pin.revision())
-                .setSizeBytes(pin.blobs().stream().mapToLong(this::getBytesPerPin).sum())
-                .setMemoryBytes(pin.blobs().stream().mapToLong(this::getMemoryBytesPerPin).sum())
-                .setAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - pin.pinnedNanos()))
-                .setDamaged(
-                    log.isDamaged()
-                        || unsyncedBundles.contains(bundleId)
-                        || !pin.blobs().stream().allMatch(this::isDurable)));
-      }
+      index
+          .describePin(bundleId, !log.isDamaged() && !unsyncedBundles.contains(bundleId), nowNanos)
+          .ifPresent(inventory::addPins);
     }
     return inventory.build();
   }
@@ -296,7 +229,10 @@ public final class PinnedBundles implements Closeable {
 
   /** Returns the large blobs of all pins. */
   List<Digest> listLargeBlobs() {
-    return pinnedBlobs.keySet().stream().filter(digest -> !isSmall(digest)).toList();
+    return index.getBlobs().stream()
+        .map(blob -> blob.digest)
+        .filter(digest -> !isSmall(digest))
+        .toList();
   }
 
   long getLogBytes() {
@@ -316,7 +252,7 @@ public final class PinnedBundles implements Closeable {
     try {
       restoreLog();
     } finally {
-      for (PinnedBlob blob : pinnedBlobs.values()) {
+      for (PinnedBlob blob : index.getBlobs()) {
         if (blob.discarded) {
           restoreBlob(blob);
         }
@@ -362,40 +298,11 @@ public final class PinnedBundles implements Closeable {
 
   /** A receipt rests on the record, and not on the unsynced copy that readers get. */
   private boolean hasIntactRecord(Digest digest) {
-    PinnedBlob blob = pinnedBlobs.get(digest);
+    Optional<PinnedBlob> blob = index.findBlob(digest);
     try {
-      return blob != null && findLoggedContent(blob).isPresent();
+      return blob.isPresent() && findLoggedContent(blob.get()).isPresent();
     } catch (IOException _) {
       return false;
-    }
-  }
-
-  private long getBytesPerPin(Digest pinned) {
-    // A small blob has a record and an extent, whose space a rewrite of the log can take.
-    long sizeBytes = pinned.getSizeBytes();
-    long occupiedBytes =
-        isSmall(pinned) ? sizeBytes + ExtentFile.getExtentBytes(sizeBytes) : sizeBytes;
-    return occupiedBytes / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
-  }
-
-  private long getMemoryBytesPerPin(Digest pinned) {
-    return REFERENCE_MEMORY_BYTES
-        + (long) BLOB_MEMORY_BYTES / requireNonNull(pinnedBlobs.get(pinned)).pinCount;
-  }
-
-  /** A worker that ran out of heap could not start again either, since it would replay the pins. */
-  private void checkMemory(String bundleId, Set<Digest> blobs) throws IOException {
-    long addedBytes =
-        (long) BLOB_MEMORY_BYTES
-                * blobs.stream().filter(blob -> !pinnedBlobs.containsKey(blob)).count()
-            + (long) REFERENCE_MEMORY_BYTES * (blobs.size() - listBlobs(bundleId).size());
-    long usedBytes =
-        (long) BLOB_MEMORY_BYTES * pinnedBlobs.size() + REFERENCE_MEMORY_BYTES * referenceCount;
-    if (addedBytes > 0 && usedBytes + addedBytes > memoryCapacityBytes) {
-      throw new IOException(
-          ("the index of %d more files does not fit in the worker's heap beside that of %d saved ones;"
-                  + " delete runs, raise -Xmx, or put the files in an archive")
-              .formatted(blobs.size(), pinnedBlobs.size()));
     }
   }
 
@@ -403,7 +310,7 @@ public final class PinnedBundles implements Closeable {
     Set<Digest> union = new LinkedHashSet<>(listBlobs(bundleId));
     union.addAll(blobs);
     for (Digest digest : union) {
-      if (!pinnedBlobs.containsKey(digest) || !isDurable(digest)) {
+      if (index.findBlob(digest).isEmpty() || !index.isDurable(digest)) {
         throw new MissingBlobException(digest);
       }
     }
@@ -434,13 +341,6 @@ public final class PinnedBundles implements Closeable {
     }
   }
 
-  /** A blob that was found corrupt or missing may since have been fetched into the cache. */
-  private boolean isDurable(Digest pinned) {
-    PinnedBlob blob = requireNonNull(pinnedBlobs.get(pinned));
-    return store.containsBlob(pinned)
-        && (isSmall(pinned) ? blob.logOffset.isPresent() : !blob.discarded);
-  }
-
   private void syncLargeBlobs(Set<Digest> blobs) throws IOException {
     checkStored(blobs);
     List<Digest> largeBlobs = blobs.stream().filter(digest -> !isSmall(digest)).toList();
@@ -458,7 +358,7 @@ public final class PinnedBundles implements Closeable {
   }
 
   private synchronized void appendPin(String bundleId, Set<Digest> blobs) throws IOException {
-    checkMemory(bundleId, blobs);
+    index.checkMemory(bundleId, blobs, memoryCapacityBytes);
     compactLogIfDue();
     Map<Digest, Long> logOffsets = new HashMap<>();
     log.appendRecord(
@@ -471,7 +371,7 @@ public final class PinnedBundles implements Closeable {
           }
           records.acceptRecord(createPinRecord(bundleId, blobs));
         });
-    for (PinnedBlob blob : addPin(bundleId, blobs)) {
+    for (PinnedBlob blob : index.addPin(bundleId, blobs)) {
       Long logOffset = logOffsets.get(blob.digest);
       if (logOffset != null) {
         blob.logOffset = OptionalLong.of(logOffset);
@@ -483,11 +383,10 @@ public final class PinnedBundles implements Closeable {
   }
 
   private synchronized List<Digest> removePin(PinStatus status) {
-    Pin pin = pins.get(status.getBundleId());
-    if (pin == null || pin.revision() != status.getRevision()) {
+    Optional<List<Digest>> blobs = index.removePin(status);
+    if (blobs.isEmpty()) {
       return List.of();
     }
-    releasePin(pins.remove(status.getBundleId()));
     try {
       log.appendRecord(
           records ->
@@ -497,42 +396,7 @@ public final class PinnedBundles implements Closeable {
       // Collection must work on a full disk. A pin that a restart brings back is collected again.
       LOGGER.atDebug().setCause(e).log("cannot log the removal of a pin");
     }
-    return pin.blobs();
-  }
-
-  private List<PinnedBlob> addPin(String bundleId, Collection<Digest> digests) {
-    List<PinnedBlob> blobs =
-        digests.stream()
-            .map(digest -> pinnedBlobs.computeIfAbsent(digest, PinnedBlob::new))
-            .toList();
-    for (PinnedBlob blob : blobs) {
-      if (blob.pinCount++ == 0) {
-        store.addReference(blob.digest);
-        liveLogBytes += getLoggedBytes(blob.digest);
-      }
-    }
-    referenceCount += blobs.size();
-    liveLogBytes += (blobs.size() + 1L) * REFERENCE_BYTES;
-    Pin pin =
-        new Pin(
-            blobs.stream().map(blob -> blob.digest).toList(), ++lastRevision, System.nanoTime());
-    releasePin(pins.put(bundleId, pin));
-    return blobs;
-  }
-
-  private void releasePin(@Nullable Pin pin) {
-    if (pin == null) {
-      return;
-    }
-    referenceCount -= pin.blobs().size();
-    liveLogBytes -= (pin.blobs().size() + 1L) * REFERENCE_BYTES;
-    for (Digest digest : pin.blobs()) {
-      if (--requireNonNull(pinnedBlobs.get(digest)).pinCount == 0) {
-        pinnedBlobs.remove(digest);
-        store.removeReference(digest);
-        liveLogBytes -= getLoggedBytes(digest);
-      }
-    }
+    return blobs.get();
   }
 
   private void tryCompactLog() {
@@ -552,9 +416,10 @@ public final class PinnedBundles implements Closeable {
       try {
         compactLog();
       } finally {
-        store.getSpace().setRequiredRewriteBytes(log.needsRewrite() ? liveLogBytes : 0);
+        store.getSpace().setRequiredRewriteBytes(log.needsRewrite() ? index.getLiveLogBytes() : 0);
       }
-    } else if (log.getSizeBytes() - liveLogBytes >= MIN_COMPACTION_BYTES + liveLogBytes / 2) {
+    } else if (log.getSizeBytes() - index.getLiveLogBytes()
+        >= MIN_COMPACTION_BYTES + index.getLiveLogBytes() / 2) {
       try {
         compactLog();
       } catch (IOException e) {
@@ -569,15 +434,15 @@ public final class PinnedBundles implements Closeable {
   private void compactLog() throws IOException {
     SmallBlobMover mover = store.getSmallBlobMover();
     StoreSpace space = store.getSpace();
-    space.evictBlobs(liveLogBytes);
-    if (!space.keepsHeadroom(liveLogBytes)) {
+    space.evictBlobs(index.getLiveLogBytes());
+    if (!space.keepsHeadroom(index.getLiveLogBytes())) {
       Map<Digest, Long> currentOffsets = new HashMap<>();
-      for (PinnedBlob blob : pinnedBlobs.values()) {
+      for (PinnedBlob blob : index.getBlobs()) {
         blob.logOffset.ifPresent(offset -> currentOffsets.put(blob.digest, offset));
       }
-      mover.releaseExtents(currentOffsets, liveLogBytes);
+      mover.releaseExtents(currentOffsets, index.getLiveLogBytes());
     }
-    space.ensureSpace(liveLogBytes);
+    space.ensureSpace(index.getLiveLogBytes());
     Map<Digest, Long> logOffsets = new HashMap<>();
     try (TemporaryFile replacement = store.createTemporaryFile()) {
       log.rewriteLog(
@@ -593,7 +458,7 @@ public final class PinnedBundles implements Closeable {
   }
 
   private void updateLogOffsets(Map<Digest, Long> logOffsets) {
-    for (PinnedBlob blob : pinnedBlobs.values()) {
+    for (PinnedBlob blob : index.getBlobs()) {
       Long logOffset = logOffsets.get(blob.digest);
       if (logOffset == null && blob.logOffset.isPresent()) {
         damageListener.run();
@@ -604,7 +469,7 @@ public final class PinnedBundles implements Closeable {
 
   private void produceLiveRecords(PinLog.RecordConsumer records, Map<Digest, Long> logOffsets)
       throws IOException {
-    for (PinnedBlob blob : pinnedBlobs.values()) {
+    for (PinnedBlob blob : index.getBlobs()) {
       Optional<ByteString> content =
           blob.logOffset.isPresent() ? findContent(blob) : Optional.empty();
       if (content.isPresent()) {
@@ -622,8 +487,8 @@ public final class PinnedBundles implements Closeable {
         }
       }
     }
-    for (Map.Entry<String, Pin> pin : pins.entrySet()) {
-      records.acceptRecord(createPinRecord(pin.getKey(), pin.getValue().blobs()));
+    for (String bundleId : index.getBundleIds()) {
+      records.acceptRecord(createPinRecord(bundleId, index.listBlobs(bundleId)));
     }
   }
 
@@ -644,10 +509,6 @@ public final class PinnedBundles implements Closeable {
     return PinRecord.newBuilder()
         .setPin(PinRecord.Pin.newBuilder().setBundleId(bundleId).addAllBlobs(blobs))
         .build();
-  }
-
-  private static long getLoggedBytes(Digest digest) {
-    return isSmall(digest) ? digest.getSizeBytes() : 0;
   }
 
   private static boolean isSmall(Digest digest) {

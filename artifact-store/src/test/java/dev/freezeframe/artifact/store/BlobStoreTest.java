@@ -359,7 +359,7 @@ class BlobStoreTest {
     pins.close();
     pins =
         new PinnedBundles(
-            store, Incarnation.getDefaultInstance(), () -> {}, 2 * PinnedBundles.BLOB_MEMORY_BYTES);
+            store, Incarnation.getDefaultInstance(), () -> {}, 2 * PinIndex.BLOB_MEMORY_BYTES);
     Digest digest = pinBlob("first", 100);
 
     assertThatThrownBy(() -> pinBlob("second", 100)).hasMessageContaining("heap");
@@ -379,7 +379,7 @@ class BlobStoreTest {
             store,
             Incarnation.getDefaultInstance(),
             () -> {},
-            (long) blobCount * PinnedBundles.BLOB_MEMORY_BYTES);
+            (long) blobCount * PinIndex.BLOB_MEMORY_BYTES);
     try (var first = new BundleWriter(store, pins);
         var second = new BundleWriter(store, pins);
         var small = new BundleWriter(store, pins)) {
