@@ -49,3 +49,8 @@ and two workers, in nine alternating runs at a load average of 21 to 24 on 32 co
 | Waits for the 4.6 MB workflow file | 1,063 ms | 1,011 to 1,271 ms |
 | Does not wait | 653 ms | 536 to 1,201 ms |
 | Has no workflow file | 649 ms | 552 to 740 ms |
+
+## A Ctrl-C right after Enter
+
+On a pseudo-terminal, Ctrl-C was sent 0 to 25 ms after the Enter of a session's first `continue`, once for each of ten delays. It was lost at 0, 0.5, 1 and 3 ms. In the first three the terminal was still in raw mode,
+so it stayed a byte in the line editor's input. At 3 ms the signal preceded the command's thread. Peeking at that input was rejected, because a pending read could take the first byte of `shell` or `gdb`. It is a known issue.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.freezeframe.client.ClientConfig;
 import dev.freezeframe.fixture.CommandResult;
 import dev.freezeframe.fixture.CommandRunner;
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.Polling;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
@@ -14,6 +15,7 @@ import dev.freezeframe.fixture.TestWorkflow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -172,6 +174,25 @@ class PromptAnswersIT {
       cluster.resumeNode(coordinator);
 
       prompt.waitForText("frozen, epoch 4");
+    }
+  }
+
+  @Test
+  @KnownIssue("ctrl-c-with-enter-is-lost")
+  void interruptThatArrivesWithTheLineEndsTheCommand() throws IOException {
+    TestRun run = submitEndlessTask();
+    run.pause();
+    try (Client prompt = startOnTerminal("vt100", "debug", run.id())) {
+      prompt.waitForText("(freezeframe)");
+
+      prompt.typeText("continue\n\003");
+
+      Polling.waitForValue(
+          "the command is abandoned or the run is paused again",
+          Duration.ofSeconds(3),
+          Duration.ofMillis(50),
+          () -> Files.readString(prompt.transcript),
+          text -> text.contains("was interrupted") || text.contains("frozen, epoch 4"));
     }
   }
 

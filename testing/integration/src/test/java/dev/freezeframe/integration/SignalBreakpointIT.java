@@ -1,11 +1,16 @@
 package dev.freezeframe.integration;
 
+import static dev.freezeframe.fixture.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.freezeframe.api.run.RunState;
+import dev.freezeframe.fixture.KnownIssue;
+import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
 import dev.freezeframe.fixture.TestWorkflow;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -111,6 +116,45 @@ class SignalBreakpointIT {
     run.waitUntilSucceeded();
 
     assertThat(run.getTask("test").path("attempt").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownIssue("watched-orphan-keeps-freeze-partial")
+  void anUntaggedOrphanOfAWatchedTaskFreezes() throws Exception {
+    try (var own = new TestCluster("--coordinators", 1, "--workers", 2, "--sandbox", "none")) {
+      TaskProbe probe = own.start().createProbe();
+      // The stops of a worker's warm-up would disturb the task, and its rerun is not watched.
+      waitUntil(
+          "no worker has a warm-up task",
+          () ->
+              own.listWorkers().stream()
+                  .flatMap(worker -> own.getProcess(worker.id()).descendants())
+                  .noneMatch(
+                      process -> process.info().commandLine().orElse("").contains("sleep 600")));
+      TestWorkflow workflow = own.createWorkflow();
+      workflow.addTask(
+          "test",
+          probe.createCommand(
+              """
+              (prlimit --locks=5 sh -c '. $PROBE/library.sh
+                grep TracerPid /proc/$$/status >$PROBE/tracer; write_heartbeats_until end' &)
+              echo yes >$PROBE/orphaned; wait_for_gate end"""));
+      TestRun run = workflow.submit("--paused");
+      run.runJson("break", "test", "--at", "signal");
+      run.resumeThroughApi();
+      probe.waitForLines("orphaned", 1);
+      probe.waitForHeartbeats("test");
+      try {
+        assertThat(probe.readLines("tracer").getFirst()).matches("TracerPid:\t[1-9]\\d*");
+
+        assertThat(run.pauseThroughApi(Duration.ofSeconds(3)).state()).isEqualTo(RunState.FROZEN);
+
+        probe.expectNoHeartbeats("test");
+      } finally {
+        // Nothing kills an orphan without a tag.
+        probe.openGate("end");
+      }
+    }
   }
 
   private static String runGdb(TestRun run, String task, String... commands) {
