@@ -100,6 +100,33 @@ were the wrong guess: the workers spent the CPU time while the gateway repeated 
 Six outputs of 20 MiB with ten consumers each reproduce it with Bazel. On eight busy cores, three builds had not ended after 70 s, and with both changes they took 24, 19 and 16 s, the cluster's start included.
 Each change has a test that fails without it; neither was timed alone.
 
+### Abseil after the fix
+
+Five full builds from scratch have ended since, four of them on the temporary cluster, and none stalled. Three of those alternated with local Bazel on 32 idle AMD EPYC vCPUs, at 9ac68e3f.
+The 696 object files, libraries and test programs had the same digests in all six builds.
+
+| Seconds | Local Bazel | `freezeframe bazel`, temporary cluster |
+| --- | --- | --- |
+| The command | 119.6, 128.6, 121.3 | 146.3, 146.3, 151.4 |
+| Bazel's own elapsed time | 119.4, 128.3, 121.1 | 137.6, 137.4, 142.3 |
+| Bazel's critical path | 83.4, 82.9, 82.8 | 92.8, 95.9, 99.4 |
+| The machine's CPU time | 1,851, 1,752, 1,741 | 2,129, 2,197, 2,204 |
+
+**The command takes 1.21 times as long, and 1.15 is required.** It is 7 s over. The limit is the critical path of 83 s, since the CPU time is only 55 s per core. Of the additional 25 s:
+
+- 9 s are outside Bazel: the temporary cluster's start and removal. For a trivial build on 8 busy cores, Bazel began after 6.4 to 7.6 s, and the command ended 1.2 to 1.4 s after it.
+  Starting Bazel's server and its analysis while the cluster starts would hide most of that, and is the next step.
+- 13 s are a longer critical path. The likely cause, which was not isolated, is that Bazel gets 48 jobs and the cluster has slots for all, so that the longest compile shares its core. Local Bazel runs 32.
+
+A running cluster was not timed again on idle cores. These checks ran on one, with three coordinators, on 8 vCPUs at a load of over 150:
+
+| Check | Result |
+| --- | --- |
+| A second checkout | 1,001 hits in 26 s, with the same 150 downloaded outputs |
+| A third with a missing library in one link, under `--debug --on-failure freeze` | The run froze at that link. The leader was killed before `restart --env LIBRARY_PATH`, which took 1 s, and the next one right after `resume`. All 182 tests passed. The next ordinary build failed at the same link. |
+
+The pause of 30.5 minutes below was repeated at 69ac3ce9, with the same result.
+
 ## Other checks with Bazel 7.7.1
 
 | Check | Result |

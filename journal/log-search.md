@@ -35,3 +35,5 @@ A worker now searches four consecutive slices of a request at once. Three altern
 | A literal prefix, the second time | 1.02, 0.61, 0.55 | 0.52, 1.18, 0.40 |
 
 RE2/J has no DFA, and does not expose its syntax tree, from which a required substring could be taken. Filtering with `java.util.regex` was rejected, because the dialects differ and a match could be missed.
+
+On a cluster that had run the tasks itself, `benchmarks/front_ends.py logs` took at most 1.85 s in 15 searches, at a load of 130 to 185. The first search after a restart of all nodes can still exceed 2 s, as above.

@@ -64,3 +64,7 @@ which visits every process of the machine. `eu-stack` starts none, so that searc
 
 Stacks merge by function names and not by program, so that 2,000 different test programs that hang in one library call form one branch. In the measurement
 the odd task, a `tail -f` among 1,999 `sleep`, then vanished: both programs are stripped and wait in `nanosleep`. A frame without a symbol is now named after its program.
+
+## Under load
+
+`benchmarks/front_ends.py stacks` took 2.61 to 2.86 s for 2,000 different stacks at a load of about 100. Later, at a load of 130 to 145 and with another benchmark on the same 8 vCPUs, its median was 3.80 s, and the slowest of five missed the target with 6.15 s.
