@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
 
 /**
  * Requires a healed cluster to complete every pending step and freeze and then every run, with no
- * more help than an engineer has to give: resuming, and restarting lost or failed tasks.
+ * more help than an engineer has to give: resuming, and restarting lost or failed tasks. Its
+ * timeout excludes computations that began on a slow machine. Under quotas it restarts at each
+ * task's first success.
  */
 final class ProgressCheck {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -155,9 +157,16 @@ final class ProgressCheck {
   }
 
   private void waitUntil(String run, String description, BooleanSupplier condition) {
+    boolean isReached = false;
+    for (Duration timeout = TIMEOUT;
+        !isReached && timeout.isPositive();
+        timeout = simulation.getRemainingTime(TIMEOUT)) {
+      isReached =
+          simulation.runUntil(
+              () -> simulation.state.isDeleted(run) || condition.getAsBoolean(), timeout);
+    }
     Property.PROGRESS.check(
-        simulation.runUntil(
-            () -> simulation.state.isDeleted(run) || condition.getAsBoolean(), TIMEOUT),
+        isReached,
         () ->
             "%s waits for %s in state %s with tasks %s"
                 .formatted(

@@ -24,6 +24,7 @@ final class RandomSharing {
   /** Must be called before {@code scenario} runs. */
   static SeededScenario addTo(SeededScenario scenario) {
     Simulation simulation = scenario.getSimulation();
+    simulation.hasQuotas = true;
     simulation.client.optionsEditor = options -> editOptions(simulation, options);
     return scenario;
   }

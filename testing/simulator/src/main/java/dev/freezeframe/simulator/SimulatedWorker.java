@@ -139,7 +139,11 @@ final class SimulatedWorker implements SimulatedNode, WorkerPorts {
   }
 
   Duration getComputeDuration(Duration normalDuration) {
-    return Duration.ofNanos((long) ((double) normalDuration.toNanos() / cpuSpeed));
+    Duration duration = Duration.ofNanos((long) ((double) normalDuration.toNanos() / cpuSpeed));
+    if (cpuSpeed < 1) {
+      simulation.excuseDelay(duration);
+    }
+    return duration;
   }
 
   Duration getTransferDuration(long sizeBytes) {

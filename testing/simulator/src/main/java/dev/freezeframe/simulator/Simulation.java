@@ -22,6 +22,11 @@ final class Simulation {
   /** Longer than the fence timeout, so a fault ends on either side of every protocol timeout. */
   static final int MAX_FAULT_MS = 6000;
 
+  /** Whether quotas and priorities can make runs execute one after another. */
+  boolean hasQuotas;
+
+  private long excusedUntilNanos;
+
   /** How much longer each request for verdicts takes, as if it waited for a silent holder. */
   Duration verdictDelay = Duration.ZERO;
 
@@ -147,6 +152,16 @@ final class Simulation {
       events.runNextEvent();
     }
     return true;
+  }
+
+  /** Restarts the timeouts of the {@link ProgressCheck} once {@code delay} has passed. */
+  void excuseDelay(Duration delay) {
+    excusedUntilNanos = Math.max(excusedUntilNanos, events.getNanoTime() + delay.toNanos());
+  }
+
+  /** Returns how much of {@code timeout} remains if it starts after the last excused delay. */
+  Duration getRemainingTime(Duration timeout) {
+    return timeout.plusNanos(excusedUntilNanos - events.getNanoTime());
   }
 
   void runFor(Duration duration) {

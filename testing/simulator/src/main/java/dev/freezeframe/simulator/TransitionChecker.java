@@ -20,6 +20,7 @@ import dev.freezeframe.protocol.TaskPlan;
 import dev.freezeframe.protocol.TaskState;
 import dev.freezeframe.protocol.Verdict;
 import dev.freezeframe.protocol.WorkerId;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,8 @@ final class TransitionChecker {
   private final Simulation simulation;
   private final Set<String> effectiveCommandIds = new HashSet<>();
   private final Map<AttemptId, Bundle> durableBundles = new HashMap<>();
+
+  private final Set<AttemptId> tasksWithResult = new HashSet<>();
 
   /** The attempts that {@code --rerun-consumers} has created, until they succeed. */
   private final Set<AttemptId> forcedAttempts = new HashSet<>();
@@ -87,6 +90,11 @@ final class TransitionChecker {
         checkDependencies(attempt, phase, before);
       }
       if (hasGainedResult(before.getTasks(task), after.getTasks(task))) {
+        if (simulation.hasQuotas
+            && tasksWithResult.add(attempt.toBuilder().clearNumber().build())) {
+          // Each task counts once, so endless reruns excuse nothing.
+          simulation.excuseDelay(Duration.ZERO);
+        }
         AttemptState latest = TaskStates.getLatestAttempt(after.getTasks(task));
         Property.NO_UNRELATED_RERUN.check(
             before.getTasks(task).getEarlierCount() == 0
