@@ -230,14 +230,21 @@ final class TransitionChecker {
 
   private static boolean mayChangePhase(LogRecord record, RunHeader before, int task) {
     return !before.hasPause()
-        || (before.hasSteppingTask()
-            && record.getAttemptFinished().getAttempt().getTask() == before.getSteppingTask()
-            && record.hasAttemptFinished())
+        || (before.hasSteppingTask() && storesResultOf(record, before.getSteppingTask()))
         || (before.hasSteppingTask() && task == before.getSteppingTask())
         || record.hasRunCancelled()
         || record.hasPlanRevised()
         || record.getEpochCommand().hasRestart()
         || record.getEpochCommand().hasResume();
+  }
+
+  /** A result whose reads have to be checked first is stored by a verdict. */
+  private static boolean storesResultOf(LogRecord record, int task) {
+    Verdict verdict = record.getVerdict();
+    return record.hasAttemptFinished()
+        ? record.getAttemptFinished().getAttempt().getTask() == task
+        : verdict.getAttempt().getTask() == task
+            && verdict.getDecided().getDecision() == Explanation.Decision.RESTORED;
   }
 
   /** A copy does not count if the coordinator already knew that its disk might be gone. */
