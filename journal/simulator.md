@@ -45,3 +45,18 @@ Tests such as `InjectedDefectTest` corrupt a port, a frame or a record.
 With a temporary change that let tasks wait for identical actions, one seed reported that a revision of the plan had superseded "a succeeded task that had observations". That change is now permanent: the table of actions in flight outlives each request's cache.
 Seeds 3,893 and 4,047 of 4,000 with `--reuse --speculation` then reported the same. The task had not succeeded. It had failed, passed when it was repeated after the other writers of its files, and so kept its failure together with the repetition's observations.
 A revision rightly reruns a failed task. The checker had recognized failures by their lack of observations, and now reads the phase. Neither the waits nor the duplicates were involved.
+
+## Seeds in combined modes
+
+The modes had been run one at a time. 30,000 seeds from 10,001 on, in six blocks of 5,000, had 43 failures, all in blocks with `--speculation --sharing --small-steps`. None was a bug of the product, and all 43 pass with the corrected checkers on the same product code.
+
+| Block | Failures | Cause | Change |
+| --- | --- | --- | --- |
+| No option; `--storage`; `--contention all` with the three options | 0 | | |
+| `--replays` with them | 7 | A computation that begins at 5% speed keeps it after the faults, so 8 s took 160 s, and the progress check allows 120. In the seed that was traced, a debugger had forbidden a move. | The timeout starts when such a computation ends. |
+| `--growth` with them | 35 | A quota of one slot makes a dozen runs of one user execute in series. | Under quotas, the timeout restarts at each task's first success. |
+| `--reuse` with them | 1 | A stepped task's result was stored by a verdict, after the check of its reads, and superseded a suspended consumer. The checker allowed that only for a finished attempt. | It allows both. |
+
+With `--speculation`, the progress check therefore no longer notices a slow attempt that is never replaced. `LateAttemptTest` and `StragglerTest` cover that.
+
+A seed takes 0.1 to 0.2 s of CPU. A profile is flat: a third to a half goes to applying each record and checking it, and no method stands out.
