@@ -6,11 +6,7 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 ## Could lose data or give a wrong answer
 
 - No AArch64 program has been paused.
-- A partial build of plain `ninja` probably still loses a patch if the file's creator uses `copy_if_different`.
-- CMake's `ninja -t restat` may make an edit of a declared output look like the work of `ninja`, so that it is overwritten.
-- A user's file may be recorded as a published output, and then deleted by `--rebuild`.
-- The program versions of a failed nested `make` are not compared. One stamp serves all manifests of a build directory.
-- An edge may undo an independent edge's `chmod` of a directory. A header that becomes a generated output may get no order.
+- The program versions of a failed nested `make` are not compared.
 - A [signal breakpoint](signal-breakpoint.md) that is set on a running task that has never been paused can refuse that task's own tracer, and a resulting success still counts. That is from reading.
 
 ## Could hang or refuse
@@ -33,8 +29,6 @@ These come from reading, or from one observation, and have no test yet.
 - `cut_replicated` can lag a holder's death by about 5 s.
 - With the signal fallback alone, a tight loop of SIGSTOP and SIGCONT saw one wrong wait status in 82 stops. Whether that attempt runs again is unknown.
 - The fault checker does not excuse a blocked write that completes inside a freeze.
-- After a build on a machine without `ninja`, installing it and running it before `freezeframe ninja` patches a source twice.
-- A Ninja build compares workers' programs, headers and libraries, but not their configuration and data files. Nothing was tried.
 
 ## From later reviews
 
