@@ -136,4 +136,6 @@ precedes that child's own `fork`, and every round that misses leaves one more pr
 | One warm JVM without `CAP_SYS_NICE`, on mostly idle cores, up to 9,000 stops | 206, and over 100 in a dozen stops |
 | The same, with a SIGSTOP to the group from the 33rd round that finds a new process, both modes | 52 |
 
+The first version counted every round with a new process. It also signaled a job whose job-control shell had yet to stop, which `SlowStopTest` caught. A round now counts only if all known threads had stopped.
+
 The first guess, that load causes it, was wrong: it needs a fast tracer and idle cores. The signal can disturb a task that sees it, which costs less than a freeze without a bound.

@@ -64,7 +64,7 @@ final class Stop {
   private final List<BlockedCall> blockedCalls = new ArrayList<>();
   private volatile Optional<TaskThread> uninterruptibleThread = Optional.empty();
 
-  /** The number of rounds that have found a new process. */
+  /** The number of rounds that have found a new process although all known threads had stopped. */
   private int generationCount;
 
   private boolean scanned;
@@ -133,7 +133,9 @@ final class Stop {
     boolean waited = waitForTraps();
     boolean stopped = examineThreads();
     if (tree.scanTree()) {
-      stopChainsOfForks();
+      if (stopped) {
+        stopChainsOfForks();
+      }
       // A process that procfs hides from the worker looks like a change in every scan.
       return waited || System.nanoTime() - startNanos < MAX_BUSY_PERIOD.toNanos()
           ? Progress.ADVANCING
@@ -148,7 +150,7 @@ final class Stop {
   /**
    * A process that is seized inside a fork still gets its child, so a chain of forks can stay one
    * generation ahead for good. Only a signal to the group reaches that child, and the task may
-   * notice it.
+   * notice it. Every older thread must have stopped, or a job-control shell would see its job stop.
    */
   private void stopChainsOfForks() {
     List<Integer> pids = tree.listLastFoundPids();
