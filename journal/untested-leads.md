@@ -7,17 +7,12 @@ Model testers and fixers noted these while reading the code, or saw them once. N
 
 - No AArch64 program has been paused.
 - The program versions of a failed nested `make` are not compared.
-- A [signal breakpoint](signal-breakpoint.md) that is set on a running task that has never been paused can refuse that task's own tracer, and a resulting success still counts. That is from reading.
 
 ## Could hang or refuse
 
-- A Ctrl-C within 5 ms of a session's first `continue` once did not pause the run.
 - `force-start` can block on a leader whose disk is stalled, and each pre-vote blocks another of its threads.
 - Any error of `syncfs`, also a refusal, counts as a failed write-back.
 - A worker that repeatedly goes silent may keep rerunning a cycle of channels.
-- Without namespaces, an orphan that a signal breakpoint traces and that has overwritten its `RLIMIT_LOCKS` probably keeps a freeze partial.
-- A gdb that is inside its `shell` command ignores SIGTERM, and so [delays a pause by 10 s](gdb-session.md).
-- `gdb` on a task of a dead worker prints a raw `finishConnect` error.
 - Memory has no complete budget for inbound channels on a worker.
 - A freeze took 5 to 6 s with 192,000 non-empty channels on one worker of a loaded machine.
 
