@@ -39,7 +39,12 @@ final class StopWarmUp implements StopListener {
     sandbox.requestStop(warmUp);
     warmUp.waitUntil(() -> warmUp.stopped || System.nanoTime() >= deadlineNanos);
     launcher.feedWatchdog(System.nanoTime());
-    Thread.startVirtualThread(() -> warmUp.runCycles(sandbox));
+    if (launcher.getCapabilities().namespaces()) {
+      Thread.startVirtualThread(() -> warmUp.runCycles(sandbox));
+    } else {
+      // Each stop would include the untagged orphans of tasks, and so disturb those tasks.
+      sandbox.kill();
+    }
   }
 
   private void runCycles(Sandbox sandbox) {
