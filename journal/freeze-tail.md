@@ -46,3 +46,21 @@ Sixteen other machines of the same kind, with the disks of two limited to 80 MiB
 | Bare broadcast | 612 | 22 | 147 | 283 |
 
 The freeze's tail is now that of the network. The stop of a slow `execve` was changed between these runs too, so this is not the lock's gain alone.
+
+## What is left in the worker and the leader
+
+**Question.** At [full size](full-size.md) the last acknowledgement took 73 ms at p50 and 228 at p99, and the bare broadcast 71 and 226. Does the worker's path add anything when tasks saturate its cores, but no host withholds them?
+
+One idle 32-vCPU machine stood in for six: each group of four one-slot workers was pinned to four cores, and the coordinators and the client to the other eight. A nightly with `--scale 0.02 --size-scale 0.15` took 770 pauses, each with
+[switches drawn at random](stop-cost.md#scheduling-switches-drawn-per-cycle). It was ended after 140 s, before its checks.
+
+| Milliseconds, p50 / p90 | Freeze | Last of 24 acknowledgements | Its confirmation |
+| --- | --- | --- | --- |
+| Control thread and supervisor at nice -18, as they are | 10 / 16 | 3 / 7 | 1 / 3 |
+| Under `SCHED_FIFO` | 10 / 16 | 3 / 6 | 2 / 3 |
+| With slices of 0.1 ms | 10 / 18 | 3 / 6 | 1 / 3 |
+
+The tracers' priority made no difference either. The six slowest freezes, of up to 957 ms, all waited for a commit, presumably because the replicas shared the disk with the build.
+On the leader, the request and its reply add 3 ms to a pause of a run with 30,000 tasks, and no less to one with ten.
+
+So the worker needs under 10 of the 228 ms if it has a CPU, and nothing was changed. The rest is presumably the time until a loaded virtual machine runs at all, and its tunnel. One machine can show neither, nor whether packets are lost, each of which would cost a timeout of 200 ms.

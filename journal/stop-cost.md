@@ -75,11 +75,32 @@ about 0.8 ms per process, which a freeze of 2 s would hide.
 `benchmarks/make-after-pause` on eight idle cores gave 1,547 and 1,543 ms against 1,189 and 1,181 for C files of 120 ms: **30% slower, where 10% is required.** C++ files of 600 ms gave 1,222 and 1,353 against 1,236 and 1,197.
 The worker spends 2.6 ms per compile, with a flat profile: a fifth each in patching `stat` sites and in receiving calls, and a sixth each in execs and in waiting.
 
+## A prototype with one tracer thread per worker
+
+Commit b2a01930, which was not merged, gives the sandboxes turns on one thread, and ends a stop's first turn after the seizures. The idle 32 vCPUs, 100 pauses, three alternating runs, all checks passed:
+
+| Milliseconds | A thread per task, 093e600a | Shared, b2a01930 |
+| --- | --- | --- |
+| Freeze, p50 | 94, 96, 91 | 69, 63, 63 |
+| Freeze, p99 | 196, 207, 147 | 144, 124, 130 |
+| The second pause | 138, under 121, 150 | **373, 400, 345** |
+| The slowest after the third pause | 196, 332, 142 | 92, 98, 125 |
+| Until the slowest worker has the pause, p99 | 74, 73, 68 | 18, 20, 21 |
+| CPU seconds of the whole benchmark | 1,177, 1,147, 1,123 | 982, 943, 935 |
+
+It gains a third, and most of the tail, but still misses 80 ms. The second pause presumably waits for the activation of virtual time, whose injected calls now run one after another.
+The slowest confirmation still takes 40 ms, against 14 in C. Only `FreezerTest`, `InspectionCacheTest` and `StatSitesTest` have run with it. Before it can be the default:
+
+- A seize that waits for an exec, an injected call, a single step, a handover to a debugger and a thaw's wait for a seizure each block all tasks. A held thread can change its tracer only through
+  a signal stop or by being parked, as in `RetainedThreads`. So the shared thread may be best used for tasks that were simple at their last stop, with a thread of their own for the others.
+- A stop has to overtake the queued turns of thaws and activations, and a task with 8,000 threads has to yield within its turn.
+- A signal breakpoint waits on the tracer thread, and has not been adapted.
+- A sandbox's tracees are killed by PID instead of by the thread's exit, which needs a review for reused PIDs and for a frozen cgroup.
+
 ## Not built
 
 | Option | Why not |
 | --- | --- |
-| One tracer thread per worker | The largest remaining gain. A seize blocks during an exec, and an injected call until its thread has a CPU, so each needs a way to leave the shared thread. |
 | The tracer reports to the control thread, without the supervisor | It saves one of six wake-ups. But the watchdog's exemption would follow the acknowledgement, and a worker that stalls in between would lose a frozen task. |
 | The control thread wakes the tracer too | The confirmation still needs the supervisor, so the slower of the two wake-ups remains. |
 | No relay | The leader would send four times as many frames. The bare broadcast [misses 200 ms](full-size.md) on those machines too, and neither this nor the two above could be measured without them. |
@@ -95,3 +116,45 @@ The same benchmark with 60 pauses on the idle 32 vCPUs, three alternating runs, 
 | Freeze, p50 | 97, 95, 96 | 93, 95, 89 |
 | The slowest freeze | 219, 161, 149 | 167, 156, 144 |
 | CPU s of the whole benchmark | 1,088, 1,032, 1,053 | 919, 894, 904 |
+
+## Scheduling switches, drawn per cycle
+
+**Question.** Can a thread per task reach the shared tracer's figures through scheduling alone? A temporary build drew each switch from a hash of the epoch, so all variants share one run on the idle 32 vCPUs.
+The figures are medians of the freeze in milliseconds, over 110 to 190 pauses each (24 to 30 in the third experiment) and all values of the other switches. A pause follows a resume by 0 to 100 ms.
+
+| Switch | Without | With | Kept |
+| --- | --- | --- | --- |
+| `SCHED_FIFO` for the control thread and the supervisor; slices of 0.1 ms | 78 | 101; 93 | No |
+| `SCHED_FIFO` for the tracers; nice -5 | 88 | 110; 87 | No |
+| `SCHED_BATCH` for the tracers, in three experiments | 88, 93, 72 | 79, 88, 70 | No: the means of the last two are equal. |
+| A worker wakes one tracer at a time for a thaw, and moves on after 3 ms | 90 | 77 | No, see below |
+| It wakes two at a time, also for a stop | 90 | 103 | No |
+| A tracer runs on its waker's CPU; on a fixed CPU per worker | 83 | 101; 86 | No |
+| No migration for the skew of the scheduler's clock, which would be wrong | 94 | 88 | No |
+
+The serial thaw gains only because the next pause finds more tasks still stopped. With 0 to 600 ms between resume and pause it gave 78 against 84, in 30 pauses each, and it makes every thaw slower.
+
+**Wrong guesses.** Cold caches were to explain why a task costs more on 32 vCPUs than on eight, but pinning changed nothing. Then a convoy on the kernel's task list lock was, behind the wake-up of a waiting tracer.
+But polling every 2 or 8 ms instead of waiting gave 81 and 76 against 70, and a seize, which takes that lock, needs only 20 µs.
+
+## What stands in the way
+
+The same build timed the steps of each stop, with 0 to 400 ms between resume and pause. A worker has 94 tasks and, in effect, one vCPU. Medians over workers and pauses:
+
+| Mean per task, from the directive | ms | Per task, on the tracer thread | µs |
+| --- | --- | --- | --- |
+| The supervisor has asked the tracer | 6 | procfs: reads, opens, closes and `statx` | 90, 48, 14, 12 |
+| The tracer has a CPU | 15 | The interrupt, which wakes the task | 74 |
+| The stop is confirmed | 32 | Seize; polls | 20; 20 |
+| The worker reports, after its last task | 50 | All CPU time | 312 |
+
+So the stop is bound by CPU time: 29 ms in a worker's tracers, 3 in its control thread, and presumably the rest in the tasks' traps and in context switches. The freeze then takes 70 ms at the median, and more if it meets a thaw.
+No step dominates. Leaving out the sample of waits altogether, three of the procfs files, gained 4 ms. A p99 of 80 ms needs half of that work, and the shared tracer removes a third.
+
+## Large tasks: parallel reads
+
+The `syscall` and `children` files of a process with over 128 threads are now read by up to eight threads. The tracer takes part, and waits only for batches that have begun, so a blocked read delays no other task.
+With 8,000 threads on four cores of a machine at a load of 40 to 70, seven freezes took 276, 144, 143, 135, 134, 156 and 139 ms before, and 204, 122, 92, 92, 98, 89 and 127 ms after. That is one run each.
+
+The first thaw of 2,000 processes is unchanged. Activating virtual time takes about 1 ms per process: 0.37 ms of CPU time in the tracer, up to 0.27 in the process, and the rest in wake-ups, since five injected calls and the final trap
+are eleven round trips. Only the tracer thread can make those requests. Under 0.5 ms would need the calls of many processes to be interleaved, which was not built.

@@ -22,10 +22,8 @@ These come from reading, or from one observation, and have no test yet.
 
 - Steady appends with sources can make `restart --source` fail with a conflict.
 - `cut_replicated` can lag a holder's death by about 5 s.
-- With the signal fallback alone, a tight loop of SIGSTOP and SIGCONT saw one wrong wait status in 82 stops. Whether that attempt runs again is unknown.
 - The fault checker does not excuse a blocked write that completes inside a freeze.
 
 ## From later reviews
 
-- A stop that stays unconfirmed only because a thread lacks a CPU discards nothing, although the task's other threads are held meanwhile with their clocks running. One of them could miss a deadline.
 - Neither `status` nor `tasks` names the other run for whose identical task a task waits.

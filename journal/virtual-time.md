@@ -168,11 +168,18 @@ The suites of libuv, Trio, Twisted and Tornado ran on a real worker as an ordina
 first three had the same counts of failures. Tornado failed 3 of 1,306 tests with the freezes: two with timeouts of 0.2 s or less, and one that compares two durations.
 Builds shared its cores then. A repetition alone, in a sandbox with the same freezes, passed all of them.
 
+## The corpus through a cluster
+
+All 112 runs of the full corpus passed as tasks of a local cluster, once as root and once as `nobody`, with a pause of 7 s through the HTTP API. Of a model tester's 35 older scripts about pauses, 34 pass. The other
+[expects a frozen task to have no tracer](gdb-session.md). `UnsupportedKernelIT` gives its workers an old kernel's version number; no such kernel has run them.
+
 ## What stays open
 
 | Known issue | Why |
 | --- | --- |
-| `pause-redirects-call-on-replaced-descriptor`, `pause-reruns-reader-of-duplicated-descriptor` | The kernel does not show which file a blocked call holds, and the `dup2` can precede any filter. A heuristic can only trade one of the two against the other. |
+| `pause-redirects-call-on-replaced-descriptor`, `pause-reruns-reader-of-duplicated-descriptor` | The kernel does not show which file a blocked call holds, and the `dup2` can precede any filter. A heuristic can only trade one of the two against the other. The evidence would need a filter from every task's start that traps `dup2` and `close`, and a smaller one already cost `make` 23%. |
 | `running-thread-notices-traced-thread` | The kernel queues an ignored signal for any traced thread. Stopping all threads for each trapped call would close it, at the price of a stop per timed wait. |
-| `pause-expires-alarm-of-vfork-parent` | Only the parent's own threads can disarm its timers, and it cannot run before its child has executed. |
+| `pause-expires-alarm-of-vfork-parent` | Only the parent's own threads can disarm its timers, and it cannot run before its child has executed, which may be never. Nor can the timer be set again afterwards, since procfs shows no process's remaining time. |
 | `pause-reruns-untraceable-task` | Every step of virtual time needs ptrace. |
+
+A task's threads stop one by one, and its clock only with the last. So a thread that lacks a CPU for seconds lets the others' deadlines run on. That discards nothing, because the same machine could starve any of them without a stop.
