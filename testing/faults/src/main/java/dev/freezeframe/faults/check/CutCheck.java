@@ -60,11 +60,12 @@ final class CutCheck extends RunCheck {
         cut.epoch(),
         cut.channels().size(),
         declaredCount);
-    Optional<Function<String, Interval>> stoppedIntervals =
+    Optional<StatusReply> frozenStatus =
         run.listEvents(StatusReply.class).stream()
             .filter(status -> status.epoch() == cut.epoch() && status.state() == RunState.FROZEN)
-            .findFirst()
-            .map(run::computeStoppedIntervals);
+            .findFirst();
+    Optional<Function<String, Interval>> stoppedIntervals =
+        frozenStatus.map(run::computeStoppedIntervals);
     for (ChannelInfo channel : cut.channels()) {
       long sent = Objects.requireNonNullElse(channel.sent(), -1L);
       long received = Objects.requireNonNullElse(channel.received(), -1L);
@@ -82,13 +83,13 @@ final class CutCheck extends RunCheck {
           channel);
       if (stoppedIntervals.isPresent()) {
         checkCounter(
-            cut.epoch(),
+            frozenStatus.orElseThrow(),
             channel,
             Activity.Kind.SENT,
             sent - unrepeated,
             stoppedIntervals.get().apply(channel.sender()));
         checkCounter(
-            cut.epoch(),
+            frozenStatus.orElseThrow(),
             channel,
             Activity.Kind.RECEIVED,
             received,
@@ -106,9 +107,12 @@ final class CutCheck extends RunCheck {
         .anyMatch(range -> range.peer().attempt().number() >= channel.senderAttempt());
   }
 
-  /** A cooperative task's count is exact. A preemptive task may be stopped inside one call. */
+  /**
+   * A cooperative task's count is exact. A preemptive task may be stopped inside one call, and a
+   * lost one killed there.
+   */
   private void checkCounter(
-      long epoch, ChannelInfo channel, Activity.Kind kind, long counter, Interval stopped) {
+      StatusReply status, ChannelInfo channel, Activity.Kind kind, long counter, Interval stopped) {
     if (stopped.measureLengthMs() < 0) {
       return;
     }
@@ -133,13 +137,13 @@ final class CutCheck extends RunCheck {
       }
     }
     TaskSpec task = run.getTask(attempt.task());
-    int callSize = task.cooperative() ? 0 : task.batchSize();
+    int callSize = task.cooperative() && !status.lost().contains(attempt) ? 0 : task.batchSize();
     minCount -= isSender ? callSize : 0;
     maxCount += isSender ? 0 : callSize;
     expectThat(
         minCount <= counter && counter <= maxCount,
         "cut %d has %s, but %s had %s %d to %d messages",
-        epoch,
+        status.epoch(),
         channel,
         attempt,
         kind,
