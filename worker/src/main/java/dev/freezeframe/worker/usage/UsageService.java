@@ -6,6 +6,7 @@ import dev.freezeframe.protocol.UsageRequest;
 import dev.freezeframe.transport.rpc.MetricsMethods;
 import dev.freezeframe.transport.rpc.RpcServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.IntConsumer;
@@ -34,23 +35,29 @@ public final class UsageService {
     return service;
   }
 
-  /** {@code listener} gets the percentage of {@link CpuShareMeter} after each sample. */
+  /**
+   * {@code listener} gets the higher percentage of {@link CpuShareMeter} and {@link
+   * StarvationMeter} after each sample.
+   */
   public void setWithheldCpuListener(IntConsumer listener) {
     withheldCpuListener = listener;
   }
 
   private void sampleContinuously() {
     double runningShare = 1;
+    StarvationMeter starvation =
+        new StarvationMeter(new DescendantThreads(), Runtime.getRuntime().availableProcessors());
     while (true) {
       try {
         long[] sample = takeSample();
-        withheldCpuListener.accept(
+        int withheldPercent =
             cpuShare.recordInterval(
                 sample[UsageCounter.USAGE_BUSY_CPU_MS_VALUE],
                 sample[UsageCounter.USAGE_STOLEN_CPU_MS_VALUE],
                 sample[UsageCounter.USAGE_IDLE_CPU_MS_VALUE],
-                runningShare));
-      } catch (IOException e) {
+                runningShare);
+        withheldCpuListener.accept(Math.max(withheldPercent, starvation.takeSample()));
+      } catch (IOException | UncheckedIOException e) {
         // For example, the process has no free descriptor. The gap is interpolated.
         LOGGER.debug("cannot sample the machine's counters", e);
       }
