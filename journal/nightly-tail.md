@@ -97,3 +97,9 @@ and has four times the reruns, presumably because the other saves then look slow
 | 5% lost without notice | 146.0 / 175.7 | 1.22 | 151 |
 
 The worst builds lose a compile of 60 CPU s at 50 s, and begin it again after the fence. The model has no reports, so it rebuilds only the lost outputs that a task still needs. The real benchmark rebuilds all of them.
+
+## The last save of the second full-size run
+
+The tail was 22 s, and its last task saved 195 MB for 39 s. For the last 20 s its machine was idle and sent about 100 kB/s. Two uploads of that machine to one peer machine had been slow before, one at 320 kB/s; the peer of this one is unknown.
+The task was a test, and a move restarts its collector. Moves of other tests had just restarted that collector, which finished at 97 s, and a sender whose receiver is busy or finished is never moved.
+Those moves were underpriced too: another collector then needed 20 s to read its senders' logs again, and was the third last attempt. Without this save the tail would have been 18 s.

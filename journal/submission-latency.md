@@ -80,4 +80,4 @@ The first submission took 3.4 s there. Milliseconds for the benchmark's first su
 | Total | 1,947 | 1,936 |
 
 No step has more than a sixth, and each waits for the whole result of the one before. Overlapping the upload with building the plan would gain 5%, and was left out.
-Only a pipeline from the parser to the log removes 40%. `nightly` now prints when it had read the file and when the run was accepted, since the 3.4 s were never split.
+Only a pipeline from the parser to the log removes 40%. On 496 machines the client had read the file after 1.8 s, the run was accepted after 3.7 s, and the first task started after 3.8 s. So the same steps take twice as long there, and the workers add 0.1 s.

@@ -87,7 +87,30 @@ A step would have waited for its whole timeout. Both now also excuse the workers
 
 In F2 on 100 machines, a restart began new attempts of 30,000 tasks. 24 s later the scheduler restarted 58 of them, and so 56 rings of ten. Its reason was only in the deleted history, and is now logged too. The delay is that of `PartitionResolver`.
 51 of the 79 rings with a third attempt had a member on one machine, whose cut backups and storage pings timed out in both directions for 25 s while its sessions lived. Four others showed the same, and none had an injected fault then.
-Why their data paths stalled is unknown, since no counters were kept. The attempts were at most 30 s old.
+All five were among the nine slowest to start their first attempts: 12 to 16 s for 90% of them, against a median of 7. No counters were kept. The attempts were at most 30 s old.
+
+With five local workers on one core, their data threads together ran for 0.45 s and waited for 21 s within 5 s of such a start, behind the virtual threads' carriers and the compilers. A worker there needs about a hundred handshakes on that thread.
+The worst machine logged no failed connection meanwhile, so its handshakes were presumably only slow. That many peers could not be reproduced on one machine.
+
+| Option | Verdict |
+| --- | --- |
+| A higher priority for the data thread | Not tried. Bulk transfers would then starve critical tasks. |
+| Report only connections that have failed | The report also stops the run's clock, so a slow handshake could expire a timeout. |
+| Report both kinds, and move attempts only for failed ones | Chosen. A new connection into a partition is reported 2 s later than before. The stall itself remains. |
+
+## Starved tasks
+
+The full-size nightly with faults stalled at 29,896 tasks. Its five slow machines had their workers on one core beside a busy loop, which left a task of idle priority 0.3% of it. No time was stolen and the workers' timers ran,
+so all of that time counted as work, which a move never discards. The rehearsal had throttled whole workers instead, and so missed it.
+
+| Option | Verdict |
+| --- | --- |
+| Move whatever exceeds its estimate by far | It needs estimates, kills a task that has only become longer, and the machine gets the next task. |
+| The kernel's CPU pressure | It is also high on every healthy busy machine. |
+| The tasks' time in the run queue | It is updated only when a thread runs, and a polling shell on a loaded machine has much of it. |
+| Threads that are runnable in each of 15 samples and get under 2% of a core | Chosen. It feeds the existing percentage of withheld CPU time. |
+
+With one of six local workers starved in that way, the attempt was moved after 26 s and the build took 32 s. The old code was not run on that setup. Shares above 2%, workers with over 256 task threads and receivers are not covered.
 
 ## Memory limits
 
