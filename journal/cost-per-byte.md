@@ -117,3 +117,21 @@ They live for seconds, but the kernel starts to write the oldest dirty files onc
 
 **With that limit at 40% the machines wrote 2.3 times the output, and the required 2.7 is met. With the kernel's default it is missed.** The store starts its own write-back, so no receipt waits longer.
 The worker does not change the limit itself, because that needs root and affects every program of the machine. Copies on a tmpfs would never be written, but a task could not rename one to an output.
+
+## The other targets
+
+**Object files, 0.36x sent where 0.35x is required.** The count is all loopback traffic for 31 MB in about 660 tasks, so it includes TLS, TCP, Raft and the client. A second night, which sends a tenth of the objects, still has 0.11 to 0.12x.
+So about 0.09x is control traffic and 0.27x is the objects. The first round, with the handshakes of a new cluster, had 0.41x. Higher levels of zstd were not tried, since they cost the CPU time that the nightly lacks.
+
+**Bytes fetched for a test.** A worker joined after the build and ran tests that all open the same files. Its store was then measured with `du`, one run each.
+
+| Project | Its files | Opened | Fetched |
+| --- | --- | --- | --- |
+| Ten outputs of 20 MB, of which the tests read one | 200 MB | 20.0 MB | 20.2 MB |
+| libgit2 1.9.0 at `-O0 -g`, whose tests run `libgit2_tests -score::oid` | 97 MB | 12.5 MB | 56.5 MB |
+
+Only large files are [placeholders](placeholders.md). Small and packed ones come with their layer, once per worker, and libgit2 has 44 MB of them. Making those lazy would cost a compile a round trip for each header,
+so it needs a prefetch from earlier observations, which is not built.
+
+**The tree of 20,000 files** needs one private copy for each attempt that a worker has at once. With one slot per core that is met. A default local cluster gives each of its four workers a slot for every core,
+and the workers then spend 28 ms per task instead of 10. In a profile of that setting, most of their time went to writing and watching copies. The workers also exceeded 400 MiB in four of six such runs, also at commit 69ac3ce9. The cause was not traced.
