@@ -64,3 +64,6 @@ The tracers' priority made no difference either. The six slowest freezes, of up 
 On the leader, the request and its reply add 3 ms to a pause of a run with 30,000 tasks, and no less to one with ten.
 
 So the worker needs under 10 of the 228 ms if it has a CPU, and nothing was changed. The rest is presumably the time until a loaded virtual machine runs at all, and its tunnel. One machine can show neither, nor whether packets are lost, each of which would cost a timeout of 200 ms.
+
+In the later full-size run at e7f39f4d, eight of the eleven slowest pauses waited for a machine that sent and received 24 to 283 MB/s in that second, against at most 30 for the median one. The hosts of the other three withheld 16 to 40% of their CPU time.
+The confirmation took at most 24 ms, and the network 174 to 273. So the next step is to bound the bulk bytes that a machine has in flight, which only separate machines can measure.

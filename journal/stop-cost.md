@@ -158,3 +158,10 @@ With 8,000 threads on four cores of a machine at a load of 40 to 70, seven freez
 
 The first thaw of 2,000 processes is unchanged. Activating virtual time takes about 1 ms per process: 0.37 ms of CPU time in the tracer, up to 0.27 in the process, and the rest in wake-ups, since five injected calls and the final trap
 are eleven round trips. Only the tracer thread can make those requests. Under 0.5 ms would need the calls of many processes to be interleaved, which was not built.
+
+Those threads and processes call `sleep` in C. `benchmarks/freeze_limits.py` is harder, and the manual has its figures from the idle 32 vCPUs. Its 8,000 Python threads froze in 230, 270, 317, 343 and 424 ms, and in 214 to 391 in
+a second run, **which misses 200 ms and grows with each pause**. They wait for an absolute time, so each thaw has to translate 8,000 restarted calls, and the next pause follows after a second. Whether that backlog is the cause was not examined, and the code
+before the parallel reads did not run this workload. Its thaw times include the script's own reads of 4,000 `status` files.
+
+Three runs of the 3,000 tasks on that day gave medians of 101, 88 and 98 ms and a p99 of 229, 202 and 296, while the vCPUs waited 36, 3 and 13 s for the host. They did not alternate with older code.
+`benchmarks/make-after-pause` gave 1,537 against 1,159 ms for C, and 1,321 against 1,366 for C++.

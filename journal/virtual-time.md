@@ -168,6 +168,10 @@ The suites of libuv, Trio, Twisted and Tornado ran on a real worker as an ordina
 first three had the same counts of failures. Tornado failed 3 of 1,306 tests with the freezes: two with timeouts of 0.2 s or less, and one that compares two durations.
 Builds shared its cores then. A repetition alone, in a sandbox with the same freezes, passed all of them.
 
+Seven packages of Go's library (`context`, `sync`, `os/exec`, `os/signal`, `database/sql`, `net/http` and its `httputil`) then ran in a loop through five freezes of a minute, as root. All had the verdicts of a run without freezes, and six kept attempt 1.
+`httputil` ran again three times, for a peer "outside the task". The first guess, a closed peer, was already handled. `ss` showed that one test closes sockets with data unsent, so the peer is in no process and no FIN arrives.
+That is `pause-reruns-task-with-closed-connection`. Ignoring such a peer would be unsafe, since the kernel's timeout for an orphaned socket runs on in a freeze.
+
 ## The corpus through a cluster
 
 All 112 runs of the full corpus passed as tasks of a local cluster, once as root and once as `nobody`, with a pause of 7 s through the HTTP API. Of a model tester's 35 older scripts about pauses, 34 pass. The other

@@ -3,6 +3,7 @@ package dev.freezeframe.integration;
 import static dev.freezeframe.fixture.JsonRows.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.freezeframe.fixture.KnownIssue;
 import dev.freezeframe.fixture.TaskProbe;
 import dev.freezeframe.fixture.TestCluster;
 import dev.freezeframe.fixture.TestRun;
@@ -58,6 +59,34 @@ class FrozenTimeIT {
             });
 
     TestRun run = runWithPause(PAUSE_LENGTH);
+
+    assertAllComplete(run);
+    assertNoReruns(run);
+  }
+
+  @Test
+  @KnownIssue("pause-reruns-task-with-closed-connection")
+  void ownSocketClosedWithUnsentDataCausesNoRerun() throws Exception {
+    workflow.writeSource(
+        "connect.py",
+        """
+        import contextlib, socket, sys
+        server = socket.create_server(("127.0.0.1", 0))
+        client = socket.create_connection(server.getsockname())
+        accepted = server.accept()[0]
+        client.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while True: client.send(bytes(1 << 20))
+        client.close()
+        print(flush=True)
+        sys.stdin.read()
+        """);
+    addTask(
+            "closed",
+            WORK + " | python3 connect.py >>$PROBE/ready && echo complete >$FREEZEFRAME_TASK")
+        .inputs("connect.py");
+
+    TestRun run = runWithPause(Duration.ofSeconds(3));
 
     assertAllComplete(run);
     assertNoReruns(run);
