@@ -112,7 +112,7 @@ final class BackgroundMonitor {
           exit = Optional.of(succeeded ? findIncompleteOutput().orElse(cleanExit) : shellExit);
         }
       } finally {
-        sandbox.finishInspection(stop, exit);
+        sandbox.getStops().finishInspection(stop, exit);
       }
       waitOnePoll();
     }
@@ -313,7 +313,7 @@ final class BackgroundMonitor {
           public void onContinued() {}
         };
     do {
-      sandbox.stopForInspection(listener);
+      sandbox.getStops().stopForInspection(listener);
     } while (!stopped.await(MAX_POLL_DELAY.toNanos(), TimeUnit.NANOSECONDS));
     return listener;
   }
@@ -338,7 +338,7 @@ final class BackgroundMonitor {
             MAX_POLL_DELAY.toNanos());
     TimeUnit.NANOSECONDS.sleep(delayNanos);
     executionTime = executionTime.plusNanos(delayNanos);
-    while (sandbox.needsThaw()) {
+    while (sandbox.getStops().needsThaw()) {
       Thread.sleep(MAX_POLL_DELAY);
     }
   }

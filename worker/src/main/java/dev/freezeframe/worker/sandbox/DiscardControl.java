@@ -128,7 +128,7 @@ final class DiscardControl {
   }
 
   void discardIfDue() {
-    if (isDiscardDue() && sandbox.isExecuting() && !sandbox.hasHeldCall()) {
+    if (isDiscardDue() && sandbox.getStops().isExecuting() && !sandbox.getStops().hasHeldCall()) {
       sandbox.discardCommand();
     }
   }

@@ -55,7 +55,7 @@ final class HeldCallStop {
       currentHold = Optional.of(new Hold());
       scheduleCheck(currentHold.get());
     } else if (!held) {
-      currentHold.ifPresent(hold -> sandbox.finishInspection(hold, Optional.empty()));
+      currentHold.ifPresent(hold -> sandbox.getStops().finishInspection(hold, Optional.empty()));
       currentHold = Optional.empty();
     }
   }
@@ -69,13 +69,13 @@ final class HeldCallStop {
       return;
     }
     if (runningToSafepoint) {
-      sandbox.finishInspection(hold, Optional.empty());
-      if (sandbox.isExecuting()) {
+      sandbox.getStops().finishInspection(hold, Optional.empty());
+      if (sandbox.getStops().isExecuting()) {
         hold.visibleTime = hold.visibleTime.plus(CHECK_INTERVAL);
         delays.recordHeldCall(hold.visibleTime);
       }
     } else {
-      sandbox.stopForHeldCall(hold);
+      sandbox.getStops().stopForHeldCall(hold);
     }
     scheduleCheck(hold);
   }

@@ -127,7 +127,7 @@ final class SandboxLifecycle {
   }
 
   void killProcesses() throws IOException {
-    killProcesses(sandbox.isStartedAndStopped());
+    killProcesses(sandbox.getStops().isStartedAndStopped());
   }
 
   /** Returns the live processes, or nothing once all are gone. Blocks in between. Thread-safe. */
@@ -213,7 +213,7 @@ final class SandboxLifecycle {
       killProcesses();
     } else {
       main.trySetPolicy(policy);
-      sandbox.executeIfPermitted();
+      sandbox.getStops().executeIfPermitted();
     }
   }
 
@@ -240,7 +240,7 @@ final class SandboxLifecycle {
 
   void killProcesses(boolean stopped) throws IOException {
     killRequested = true;
-    sandbox.cancelStop();
+    sandbox.getStops().cancelStop();
     if (phase == Phase.SETTING_UP) {
       setup.abortSetup();
     }
@@ -259,7 +259,7 @@ final class SandboxLifecycle {
 
   private void beginExit() {
     changePhase(Phase.EXITING);
-    sandbox.cancelStopForExit();
+    sandbox.getStops().cancelStopForExit();
   }
 
   private void handleMainExit(ChildProcess main) throws IOException {
@@ -318,8 +318,8 @@ final class SandboxLifecycle {
     killedByWatchdog = supervisor.getWatchdog().takeKillRecord(tag);
     supervisor.getTags().releaseTag(tag);
     supervisor.removeSandbox(sandbox);
-    sandbox.finishStops();
-    sandbox.confirmStopAfterExit();
+    sandbox.getStops().finishStops();
+    sandbox.getStops().confirmStopAfterExit();
     outputFiles
         .log()
         .completeLog(

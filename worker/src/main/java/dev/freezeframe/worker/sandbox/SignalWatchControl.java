@@ -86,14 +86,14 @@ final class SignalWatchControl implements SignalCatcher {
 
   /** Only the filter reports the task's own tracers, and only a stop can install it. */
   private void requestFilter() {
-    if (sandbox.isExecuting()) {
+    if (sandbox.getStops().isExecuting()) {
       Thread.startVirtualThread(() -> tryRunWhileStopped(() -> {}));
     }
   }
 
   /** Seizes the threads of an executing task. It also follows each thaw. */
   void beginWatch() {
-    if (isEnabled() && sandbox.isExecuting()) {
+    if (isEnabled() && sandbox.getStops().isExecuting()) {
       submitAction(
           tracees -> {
             if (!freezer.isStopped()
@@ -143,7 +143,7 @@ final class SignalWatchControl implements SignalCatcher {
 
   private boolean tryRunWhileStopped(Runnable action) {
     var wait = new StopWait();
-    sandbox.stopForInspection(wait);
+    sandbox.getStops().stopForInspection(wait);
     try {
       boolean isStopped =
           wait.stopped.completeOnTimeout(false, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
@@ -152,7 +152,7 @@ final class SignalWatchControl implements SignalCatcher {
       }
       return isStopped;
     } finally {
-      sandbox.finishInspection(wait, Optional.empty());
+      sandbox.getStops().finishInspection(wait, Optional.empty());
     }
   }
 

@@ -48,7 +48,7 @@ final class Supervisor implements AutoCloseable {
         new UntaggedOrphans(
             loop,
             this::listUntaggedOrphans,
-            pids -> sandboxes.forEach(sandbox -> sandbox.recordStoppedOrphans(pids)));
+            pids -> sandboxes.forEach(sandbox -> sandbox.getStops().recordStoppedOrphans(pids)));
   }
 
   EventLoop getLoop() {
@@ -88,7 +88,8 @@ final class Supervisor implements AutoCloseable {
     watchdog.extendDeadline(deadlineNanos);
     loop.submitAction(
         () -> {
-          sandboxesAwaitingFeed.forEach(sandbox -> loop.submitAction(sandbox::executeIfPermitted));
+          sandboxesAwaitingFeed.forEach(
+              sandbox -> loop.submitAction(sandbox.getStops()::executeIfPermitted));
           sandboxesAwaitingFeed.clear();
         });
   }

@@ -52,11 +52,11 @@ final class TracingHold {
 
   /** A foreign SIGCONT voids the confirmation of a stop until the process is stopped again. */
   private void decideHold(CompletableFuture<Boolean> granted, long deadlineNanos) {
-    if (sandbox.isBeingStoppedAgain() && System.nanoTime() - deadlineNanos < 0) {
+    if (sandbox.getStops().isBeingStoppedAgain() && System.nanoTime() - deadlineNanos < 0) {
       loop.scheduleAction(POLL_INTERVAL.toNanos(), () -> decideHold(granted, deadlineNanos));
       return;
     }
-    boolean available = !held && sandbox.isStartedAndStopped();
+    boolean available = !held && sandbox.getStops().isStartedAndStopped();
     held |= available;
     granted.complete(available);
   }
@@ -65,7 +65,7 @@ final class TracingHold {
     loop.submitAction(
         () -> {
           held = false;
-          sandbox.executeIfPermitted();
+          sandbox.getStops().executeIfPermitted();
         });
   }
 }
