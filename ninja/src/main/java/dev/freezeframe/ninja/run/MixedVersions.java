@@ -66,14 +66,7 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
     List<Observation> observations = listHostEntries(results, baseline, history, roots);
     Map<String, List<Observation>> byPath = groupObservations(observations, Observation::getPath);
     byPath.values().removeIf(answers -> !hasSeveralVersions(answers));
-    Map<String, List<Observation>> byProgram =
-        groupObservations(
-            observations.stream().filter(MixedVersions::mayBeInSearchPath).toList(),
-            observation ->
-                observation.getPath().substring(observation.getPath().lastIndexOf('/') + 1));
-    byProgram
-        .values()
-        .removeIf(answers -> groupObservations(answers, Observation::getPath).size() < 2);
+    Map<String, List<Observation>> byProgram = groupAmbiguousPrograms(observations);
     byProgram.keySet().removeAll(pinnedNames);
 
     List<String> candidates = new ArrayList<>(byProgram.keySet());
@@ -254,11 +247,28 @@ record MixedVersions(SortedSet<String> names, Map<String, String> reasonsByTask)
         .count();
   }
 
-  /** A link in {@code /etc/alternatives} only repeats the name of the one that leads to it. */
-  private static boolean mayBeInSearchPath(Observation observation) {
+  /** Returns the programs and links that share their file name with another one, by that name. */
+  static Map<String, List<Observation>> groupAmbiguousPrograms(List<Observation> observations) {
+    Map<String, List<Observation>> byProgram =
+        groupObservations(
+            observations.stream().filter(MixedVersions::isProgram).toList(),
+            observation -> getFileName(observation.getPath()));
+    byProgram
+        .values()
+        .removeIf(answers -> groupObservations(answers, Observation::getPath).size() < 2);
+    return byProgram;
+  }
+
+  /** A link to an entry of the same name, as for the dynamic linker, is no further program. */
+  private static boolean isProgram(Observation observation) {
     return observation.getType() == Observation.Type.EXECUTABLE
         || (observation.getType() == Observation.Type.SYMLINK
-            && !observation.getPath().startsWith("/etc/alternatives/"));
+            && !getFileName(observation.getDetail().toStringUtf8())
+                .equals(getFileName(observation.getPath())));
+  }
+
+  private static String getFileName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
   }
 
   private static Map<String, List<Observation>> groupObservations(
