@@ -40,10 +40,10 @@ final class CommandScripts {
   private static final Pattern SHELL_HEADER = Pattern.compile("#!.*\\b(ba|da|z)?sh\\b");
   private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[ \\t]*#.*");
 
-  /** How Python, Perl, Ruby, Node.js and CMake read a variable. */
+  /** How Python, Perl, Ruby, Node.js and CMake read a variable. An assignment is no read. */
   private static final Pattern LOOKUP =
       Pattern.compile(
-          "\\b(?:(?:environ|getenv|ENV)(?:\\.get)?[(\\[{]\\s*[\"']?|process\\.env\\.)([A-Za-z_]\\w*)");
+          "(?<!set\\()\\b(?:(?:environ|getenv|ENV)(?:\\.get)?[(\\[{]\\s*[\"']?|process\\.env\\.)([A-Za-z_]\\w*+)(?![\"']?[\\]}]? += )");
 
   private static final long MAX_SCRIPT_BYTES = 4 << 20;
 

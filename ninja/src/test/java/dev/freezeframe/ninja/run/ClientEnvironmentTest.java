@@ -77,6 +77,9 @@ class ClientEnvironmentTest {
           env OTHER=1 ./script | #!/bin/sh\\necho $VERSION
           ./script | #!/usr/bin/env python3\\nprint(os.environ.get("VERSION"))
           python3.11 script | print(os.getenv("VERSION"))
+          python3 script | os.environ["VERSION"] = os.environ["VERSION"] + "-dev"
+          python3 script | print(os.environ["VERSION"] == "3")
+          cmake -P script | set(ENV{VERSION} $ENV{VERSION}-dev)
           perl -w script | print $ENV{VERSION}
           cmake -DA=1 -P script | message($ENV{VERSION})
           """)
@@ -97,6 +100,9 @@ class ClientEnvironmentTest {
           sh script | VERSION=3; echo $VERSION $HOME $SOURCE_DATE_EPOCH $UNSET
           sh script | # echo $VERSION
           cmake -P script | message(${VERSION})
+          python3 script | os.environ["VERSION"] = "3"
+          perl script | $ENV{VERSION} = 3
+          cmake -P script | set(ENV{VERSION} 3)
           sh missing | echo $VERSION
           """)
   void acceptsAScriptThatSeesWhatItWouldUnderNinja(String command, String script)
