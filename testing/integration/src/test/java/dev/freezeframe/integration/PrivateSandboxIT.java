@@ -85,7 +85,8 @@ class PrivateSandboxIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cc -I%s", "cc -isystem '%s'", "CPATH=/missing:%s cc"})
+  @ValueSource(
+      strings = {"cc -I%s", "cc -isystem '%s'", "CPATH=/missing:%s cc", "C_INCLUDE_PATH='%s' cc"})
   void unobservedTaskDoesNotSkipAHiddenSearchPath(String compiler) throws IOException {
     expectHostHeaderOrRefusal(compiler.formatted(hostDirectory));
   }
@@ -103,6 +104,14 @@ class PrivateSandboxIT {
   void taskMaySearchItsOwnDirectoryOfWhichTheHostHasALeftover() {
     workflow.addTask(
         "task", "mkdir %1$s && cc -I%1$s -E - </dev/null && rmdir %1$s".formatted(hostDirectory));
+
+    workflow.submit().waitUntilSucceeded();
+  }
+
+  @Test
+  void variableWithAScratchDirectoryIsNoSearchPath() {
+    workflow.addTask(
+        "task", "BUILD_PATH=%s; mkdir $BUILD_PATH && rmdir $BUILD_PATH".formatted(hostDirectory));
 
     workflow.submit().waitUntilSucceeded();
   }

@@ -38,12 +38,17 @@ public record TemporaryDirectories(Optional<Path> hostDirectory, List<Path> shar
   private static final Pattern MENTIONED_PATH =
       Pattern.compile("(?:(?<![\\w./-])|(?<=\\s-\\w))/(?:tmp|dev/shm)/[^\\s\"':;,|&<>()$*`]+");
 
+  /** Others, such as {@code LOG_PATH}, usually name a file that the task writes. */
+  private static final String SEARCH_VARIABLE =
+      "\\b(?:C|CLASS|GO|PYTHON|\\w*(?:COMPILER|GEM|INCLUDE|LIBRARY|MODULE|NODE|PKG_CONFIG|PREFIX)_)?PATH";
+
   /**
    * Ends where a path is an entry of a search path, such as {@code CPATH=}, or follows {@code -I}.
    */
   private static final Pattern SEARCH_PATH_PREFIX =
       Pattern.compile(
-          "(?:(?:^|\\s)(?:-[BIL]|-isystem|-iquote|-idirafter|--sysroot=?) *[\"']?|PATH= ?(?:\\S*[:\"'])?)\\z");
+          "(?:(?:^|\\s)(?:-[BIL]|-isystem|-iquote|-idirafter|--sysroot=?) *[\"']?|%s= ?[\"']?|PATH= ?\\S*:)\\z"
+              .formatted(SEARCH_VARIABLE));
 
   private static final int MAX_PREFIX_LENGTH = 4096;
 
