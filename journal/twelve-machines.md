@@ -91,6 +91,6 @@ Clearing new pages of the page cache was the largest item. **Next question:** wh
 | With `O_DIRECT`, 1 MiB per call | 0.15, 0.26 |
 
 These machines return free pages to their host after 2 s. **So touching the memory beforehand, as all earlier runs did, is undone for the most part:** the next 4 GiB were cheap, and the rest was not.
-A machine that has been building for a while has a full page cache. **Next question:** what does the build take on such machines?
+A machine that has been building for a while has a full page cache. **Next question:** what does the build take on such machines? It took 85 and 89 s, against 90 and 103 s with touched memory, and the workers used 10.0 and 10.6 CPU s per GB against 12.8 and 14.0.
 
-**Next question:** the kernel's background write-back writes most private copies of inputs. Do higher dirty limits, or an earlier deletion of the copies, avoid that?
+**Next question:** the kernel's background write-back writes most private copies of inputs. Do higher dirty limits, or an earlier deletion of the copies, avoid that? The limits do, and the deletion does not. [The cost per byte](cost-per-byte.md#on-separate-machines) has all variants.
