@@ -159,3 +159,7 @@ The first 20 attempts on the slow machines were still computing. Tasks have idle
 but any machine with a runaway process on each core is like that, and the leader neither named those machines nor moved their attempts.
 
 The budget did not allow 30,000 live tasks or a repetition at this size.
+
+### The same faults on 120 machines
+
+**Question.** A worker now reports a machine whose tasks get no CPU. Does the build verify with that, and what do the faults cost? What is the freeze's p99 with 30,000 live tasks? A quarter of the machines is what the budget allows.
