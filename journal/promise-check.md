@@ -450,3 +450,53 @@ The first proposal excused any two outages that overlap for that long. That woul
 both machines must now be in one listing. Any two machines still count for an output that no listing has shown.
 
 A shell that calls `exec` under gdb runs again, as documented. The checker accepts that only if the session began before the attempt's first heartbeat.
+
+### The closing check on one host
+
+Two clusters at a time shared eight cores with other work, at a load average of up to 190. [Separate machines](three-failures.md) have their own record.
+
+```sh
+# A, with seeds 411 and 421
+testing/faults/run local random --workers 6 --clients 2 --ninja-clients 0 --fan-in-clients 0 --replay-clients 2 --speculating-clients 2 \
+  --lazy-input-clients 1 --growing-clients 1 --gdb-clients 3 --bazel-clients 1 --long-pause-ms 35000 --throttle --rounds 2
+# B, with seeds 412 and 422
+testing/faults/run local random --coordinators 5 --workers 5 --clients 1 --dyndep-clients 1 --early-start-clients 1 --reuse-clients 3 \
+  --frozen-restart-clients 3 --long-pause-ms 35000
+```
+
+| Commit | Scenario | Runs | Attempts | Frozen epochs | Restarts | Verified artifacts | Reported violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9ac68e3f | A | 45 | 1,168 | 327 | 75 | 697 | 1, an error of the checker |
+| | B | 17 | 2,705 | 159 | 49 | 2,628 | 0 |
+| | F1, F2, F3 | 126 | 5,600 | 1,298 | 287 | 4,257 | 0 |
+| 444d675d | A | 36 | 974 | 244 | 61 | 573 | **3, of progress** |
+| | B | 11 | 1,386 | 74 | 34 | 1,365 | 0 |
+| | F1, F2 | 115 | 1,614 | 1,173 | 266 | 939 | 0 |
+
+On 444d675d, A and B had 16 pauses of over 30 s, 8 duplicates, 5 moves, 12 channels continued by a replay, 128 appends, 20 gdb sessions and 4 Bazel builds.
+The workers of A had 1,234 placeholders, summed over the starts of its faults.
+
+| Fault in those two | Count |
+| --- | --- |
+| SIGKILL of the leader; a worker; all replicas; all nodes | 3 each |
+| SIGSTOP of the leader; a worker; a worker until it is fenced | 3 each |
+| Partition of the leader; of a worker until it is fenced; each of the two one-way partitions | 3 each |
+| Wiped, rolled-back and full disk, of the leader and of a worker | 3 each |
+| Every blob of a worker corrupted | 3 |
+| A worker throttled for 15 s | 14 |
+
+**The checker's error.** A cooperative task blocked in its eleventh send on a stopped worker, was killed there and was reported as lost. The cut rightly had ten messages, but
+a task records a send before the call. A lost attempt now gets the allowance of one call that a preemptive one has. The history then has no violation.
+
+**A failed on 444d675d, and was not repeated.** Two runs of `gdb` clients had not finished five minutes after their last resume, which is the driver's timeout even while faults continue.
+They had not stalled: their rings cannot be replayed and began again with each lost member, so tasks had up to ten attempts. The leader's log shows that one succeeded just before the last fault
+ended, and the other about 35 s after it. Progress is promised only once faults end, but the driver had given up, so their final outputs are unchecked. The third report follows from the missing
+completion. With completions reconstructed from the tasks' records, outages and gdb sessions explain all their reruns but two, which the leader logged as moves off the throttled worker.
+The timeout is unchanged. Counting it from the end of the faults would match the promise.
+
+**Not covered:**
+
+- F3, `slow` and the cgroup freezer on 444d675d. A time limit on the whole check ended it before F3.
+- Bazel's cache, `--debug` and a shared gateway; gdb in a Ninja edge or a Bazel action, and its changes to a task.
+- The scheduler's own restarts, which the checker reports as violations. It has no record that could confirm their cause.
+- Power loss and clock jumps, which need separate machines.
