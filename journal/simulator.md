@@ -60,3 +60,18 @@ The modes had been run one at a time. 30,000 seeds from 10,001 on, in six blocks
 With `--speculation`, the progress check therefore no longer notices a slow attempt that is never replaced. `LateAttemptTest` and `StragglerTest` cover that.
 
 A seed takes 0.1 to 0.2 s of CPU. A profile is flat: a third to a half goes to applying each record and checking it, and no method stands out.
+
+## Seeds after the last fixes
+
+100,000 seeds were planned at e11c7bd3, from 100,001 on. Only 20,000 finished, on eight cores that were shared with other tests.
+
+| Block of 5,000 | Failures |
+| --- | --- |
+| No option | 0 |
+| `--replays` and `--growth`, each with `--speculation --sharing --small-steps` | 0 |
+| `--reuse` with those three | 2 |
+
+Both failures were traced, and are reruns that the checker does not know. Neither has a wrong result.
+
+- Seed 117,968: an attempt repeated a failure after the other writers of its files, was spared by the replacement of a source, and passed. That counts as the failure, which the old source may have caused, so the task runs again.
+- Seed 118,059: the verdict of a stepped task made it execute again, which ended a suspended test that it had listed.
