@@ -65,3 +65,25 @@ Fourteen edits then took 1.6 to 2.9 s, with a median of 2.3 s. **The required 1.
 
 The client spends 5.3 to 7.5 s of CPU time, and the profile is flat: 18% compiling, 11% in `lstat`, 6% collecting, and no other method above 2%. On eight cores that alone is 0.7 to 0.9 s.
 What stands in the way is that each command parses and compares 60,000 entries in code that has just been compiled. Only a resident client would remove that.
+
+## A third profile, and an idle machine
+
+The serial walk of the graph spent most of its time in cache misses of its lookups. They now precede it in parallel, as do the subsets, and the state is read during the check of the summary.
+These changes were timed together. Medians of seven alternating edits on eight shared cores, at a load of 90, in ms:
+
+| Stage | Before | After |
+| --- | --- | --- |
+| JVM, summary, state, manifest and scan | 1,091 | 1,123 |
+| Outdated edges, plan and submission | 507 | 469 |
+| The run | 349 | 309 |
+| Download, publication and state | 156 | 141 |
+| New summary | 138 | 78 |
+| Whole process | 2,255 | 2,132 |
+| Its CPU time | 7,297 | 7,500 |
+
+Reading the state early gained nothing there, since the cores are busy until the scan ends.
+
+**Wrong guess:** that an idle machine would meet the target. On 32 idle cores, three new clusters took 1.77 to 1.85 s for their fourth and fifth edits, against 0.24 to 0.35 s for `ninja`.
+**The required 1.3 s is missed.** More cores do not help a chain of short stages in a new JVM, so a resident client remains the only known way.
+
+The first three edits took 5.8 to 8.2, 4.7 to 6.2 and 3.4 to 4.4 s. The likely cause is that each of the four workers once creates a layer with the clean build's 30,000 outputs. That was not confirmed.

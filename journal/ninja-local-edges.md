@@ -124,3 +124,8 @@ Each scenario ran with `ninja` alone and with Freezeframe in a twin directory.
 | A header that becomes an output gets no order | 1 | Reproduced: the build succeeded with the old header. `NewProducers` now consults `.ninja_deps`. |
 | `ninja` is installed after a build, and runs first | 1 | `late-ninja-repeats-patch`. Each version discards the logs of the others, so no format is safe. |
 | The programs of a failed nested `make` are not compared | 0 | Not tried. It can mix versions, but loses no file. |
+
+## A false mix after an outage
+
+`RandomFaultsIT` failed once because no leader answered for 15 s right after a Ninja run. The dynamic linker's link and its target looked like two programs with one name, so every build surveyed the workers,
+and a failed survey counts as a mix. A link to an entry of the same name is now no further program, which also replaces the exception for `/etc/alternatives`.

@@ -53,3 +53,8 @@ Two findings apply to any observer that reads a log afterwards, eBPF included:
 - A logged read of a host file has no `stat` from before the access. Comparing the file's ctime with the task's start is not enough, since `mv sdk.new sdk` brings in
   older files. A rename changes the ctimes of the directory and of its new parent, so the answer was unknown if both had changed. The directories above the task's
   own mounts had to be exempt, because creating a mount point changes them.
+
+## libgit2 1.9.0
+
+Its 666 edges took 29.8 and 31.1 s on a new default cluster, against 10.6 and 10.8 s for `ninja -j 10`, or 2.8 and 2.9 times as long. All 827 paths were identical. The machine had a load of 130, and
+tests shared the eight cores. A run on an idle machine exceeded its timeout, and gave no figure. **The required 1.25 is missed**, and nothing above has changed: free handlers would still leave 1.55.

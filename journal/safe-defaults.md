@@ -54,6 +54,8 @@ A tar, zip, gzip, bzip2 or xz file is now expanded, up to 32 MiB, and its entrie
 downloaded one is untracked, so such an entry counts only if its tar mode is private. A token of a cluster and a `.ssh` directory always count.
 A large file's acceptance was cached by its content, so one `--include` would have held for all later builds. A recognized file is no longer cached.
 
+It has a cost: in a review, one bzip2 or xz archive of 32 MB took a first build from 1.9 s to 6.2 or 5.2 s, at a load of 200.
+
 One level of expansion does not end the kind: `nested-archive-hides-secret` wraps the token twice, and encryption or another format would do the same.
 
 ## The workers' configuration and data files
