@@ -85,7 +85,9 @@ final class TransitionChecker {
       TaskState.Phase phase = after.getTasks(task).getPhase();
       if (phase != before.getTasks(task).getPhase()) {
         Property.P2_CONSISTENT_CUT.check(
-            mayChangePhase(record, before.getHeader(), task),
+            mayChangePhase(record, before.getHeader(), task)
+                || (TaskStates.isSuspended(before.getTasks(task))
+                    && isVerdictOfStep(record, before.getHeader())),
             () -> Identifiers.toBundleId(attempt) + " became " + phase + " in a paused run");
         checkDependencies(attempt, phase, before);
       }
@@ -238,6 +240,13 @@ final class TransitionChecker {
         || record.getEpochCommand().hasResume();
   }
 
+  /** It may execute its task again, which ends the suspended tests that the task had listed. */
+  private static boolean isVerdictOfStep(LogRecord record, RunHeader before) {
+    return record.hasVerdict()
+        && before.hasSteppingTask()
+        && record.getVerdict().getAttempt().getTask() == before.getSteppingTask();
+  }
+
   /** A result whose reads have to be checked first is stored by a verdict. */
   private static boolean storesResultOf(LogRecord record, int task) {
     Verdict verdict = record.getVerdict();
@@ -354,6 +363,10 @@ final class TransitionChecker {
             > 0) {
       // It has outlived a source, and nothing says whether it has read that.
       affected.set(record.getAttemptFinished().getAttempt().getTask());
+    } else if (record.hasAttemptFinished()
+        && repeatsFailureWithOldSource(
+            before.getTasks(record.getAttemptFinished().getAttempt().getTask()))) {
+      affected.set(record.getAttemptFinished().getAttempt().getTask());
     } else if (record.hasArtifactsLost()) {
       affected.set(record.getArtifactsLost().getTask());
     } else if (record.hasAttemptFinished()
@@ -365,6 +378,19 @@ final class TransitionChecker {
     }
     addDownstreamTasks(affected, before, /* includesReceivers= */ true);
     return affected;
+  }
+
+  /** Even its success counts as that failure, which the replaced source may have caused. */
+  private static boolean repeatsFailureWithOldSource(TaskState state) {
+    return state.getCurrent().getReplacedSourcesCount() > 0
+        && state.getEarlierList().reversed().stream()
+            .map(AttemptState::getSupersessionCause)
+            .dropWhile(
+                cause ->
+                    cause == AttemptState.SupersessionCause.WORKER_LOST
+                        || cause == AttemptState.SupersessionCause.RETRIED)
+            .limit(1)
+            .anyMatch(AttemptState.SupersessionCause.FAILED_BEFORE_OTHER_WRITERS::equals);
   }
 
   private static boolean isDuplicate(AttemptId attempt, RunSnapshot run) {
