@@ -87,6 +87,7 @@ final class TransitionChecker {
         Property.P2_CONSISTENT_CUT.check(
             mayChangePhase(record, before.getHeader(), task)
                 || (TaskStates.isSuspended(before.getTasks(task))
+                    && !simulation.state.isCurrent(attempt)
                     && isVerdictOfStep(record, before.getHeader())),
             () -> Identifiers.toBundleId(attempt) + " became " + phase + " in a paused run");
         checkDependencies(attempt, phase, before);
