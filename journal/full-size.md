@@ -147,7 +147,8 @@ The build ended after 198 of the 300 pauses, so the p99 is the second slowest. N
 
 **The freeze is slower than in the second table, and so is the bare broadcast.** The ratio at p99 went from 1.2 to 1.3. These were other hosts, and no run separates them from the changes of code and settings.
 What stands in the way of 200 ms is that one of 496 machines answers a bare packet that late. In 3 of the 11 slowest pauses, the last machine's host withheld 16 to 40% of the CPU time in that second, against a median of 2%; in the other 8 it withheld less than 10%.
-The leader counted 13 to 27 TCP timeouts per second, so lost or delayed packets in the tunnel remain a candidate.
+Those 8 were moving 24 to 283 MB/s, and the leader counted 13 to 27 TCP timeouts per second. So control frames probably wait behind bulk data in the tunnel, or are lost there.
+Bounding each machine's bulk bytes in flight is the next step, and was not built.
 Ten of those 11 pauses also waited 26 to 112 ms for their commit, four of them while the leader's host withheld 18 to 23%.
 
 ### With faults: a stall
@@ -163,3 +164,26 @@ The budget did not allow 30,000 live tasks or a repetition at this size.
 ### The same faults on 120 machines
 
 **Question.** A worker now reports a machine whose tasks get no CPU. Does the build verify with that, and what do the faults cost? What is the freeze's p99 with 30,000 live tasks? A quarter of the machines is what the budget allows.
+
+**Setup.** About commit 8a6c40f4, with the settings above and `--scale 0.242 --cores 480 --machines 120`. Three machines were destroyed during a freeze of 30 s, and three 25 s after it.
+One slow machine was set up as before. A second had the same caps and one core, without the busy loop. One run each, and all passed their checks.
+
+| | Wall time, s | Without the freeze | Tail | Tasks run again | Breakpoint, ms |
+| --- | --- | --- | --- | --- | --- |
+| Without faults | 92.2 | 92.0 | 12 | 5 | 97 |
+| With them | 150.8 | 120.4 | 30 | 74 | 128 |
+
+**The build verified, at 1.31 times its time without faults.** The required 1.3 is for machines that give notice, and these gave none. Every artifact had two surviving copies within a second of the success.
+`nodes` named the starved machine as computing at 1% of the median speed. It did not name the other one at the end. The last task was a test of 18 s that had waited for its link.
+
+The build without faults took 1.36 times its limit, which at this size is the network's 68 s. Its workers used 7.9 CPU s per GB, against 10.7 at full size and about 10 on twelve machines. The cause is unknown; these were other hosts.
+
+| `all-live`, 250 tasks per machine; ms | Samples | p50 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Freeze of 30,000 live tasks | 300 | 156 | **318** | 511 |
+| Bare broadcast, from before the submission until after the run | 767 | 13 | 275 | 629 |
+| Half of the workers have acknowledged; 90%; the last | 300 | 39; 48; 141 | 86; 121; 293 | |
+| From the resume to the last thaw | 314 | 586 | 1,981 | 2,128 |
+| Freeze, inspect, restart, thaw | 10 | 768 | | 2,307 |
+
+That is four times the tasks per machine of the full size, so it does not decide the required 250 ms there. One worker was the last in 43 pauses. The slow cycles waited for the last thaw, whose cause was not examined.
