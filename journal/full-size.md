@@ -165,7 +165,7 @@ The budget did not allow 30,000 live tasks or a repetition at this size.
 
 **Question.** A worker now reports a machine whose tasks get no CPU. Does the build verify with that, and what do the faults cost? What is the freeze's p99 with 30,000 live tasks? A quarter of the machines is what the budget allows.
 
-**Setup.** About commit 8a6c40f4, with the settings above and `--scale 0.242 --cores 480 --machines 120`. Three machines were destroyed during a freeze of 30 s, and three 25 s after it.
+**Setup.** Commit caf9465e and the change of 79e98295, with the settings above and `--scale 0.242 --cores 480 --machines 120`. Three machines were destroyed during a freeze of 30 s, and three 25 s after it.
 One slow machine was set up as before. A second had the same caps and one core, without the busy loop. One run each, and all passed their checks.
 
 | | Wall time, s | Without the freeze | Tail | Tasks run again | Breakpoint, ms |
