@@ -14,3 +14,6 @@ F1 had a lease of 60 s instead of 10, so that a slow prompt could not fence the 
 
 **F2 failed, with no wrong result.** The scheduler restarted 56 rings of ten tasks, which the checker reports as 560 unexplained reruns and one list of epochs that no client had requested. It happened 24 s after a restart had begun new attempts
 of all 30,000 tasks. Five machines answered no request on their data connections for about 25 s then, while their control sessions lived, and the timing fits the [rule for partitions between workers](../docs/concepts/channels.md). The checker was not changed to excuse it.
+
+The logs suggest that slow TLS handshakes were taken for a partition, which caf9465e ends. That cause was not reproduced. **F2 then passed at b10f13d8**, once, on new machines with the same setup: 33,262 tasks in 424 runs, 4,238 frozen epochs,
+976 restarts, 3.3 million messages and no violation. One pass does not show that the stall occurred and was tolerated. F1 and F3 were not repeated.
