@@ -54,3 +54,6 @@ Compiles that a second checkout takes from the cache, one run each, on eight sha
 | libgit2 with `-g` and `--fixed-path` | 245 of 245, in 2.9 s against 10.2 s for the first | 245 in 0.4 s, with `base_dir` and without `-g` |
 
 ccache's `base_dir` also changes the objects, so it compares with `--fixed-path`.
+
+libgit2 1.9.0 with its tests, `-g` and `--fixed-path` later had 649 hits of 658 against ccache's 656, but took 17.7 s against 7.3, and 31.4 s for the first checkout. That is one run on eight cores at a load of 50.
+The same checkout takes 3.3 to 4.9 s from the cache, so the probes are the likely difference. They were not timed.
