@@ -174,11 +174,39 @@ a leader was elected after 7 s, and the freeze followed 2 to 3 s later. On eight
 Loading 760,000 tasks by itself, on eight cores with two other replicas, cost 2.3 s of CPU time on the control thread, 3.6 s for parsing, 9.4 s for garbage collection (3.4 s of pauses) and 12.5 s in the JIT compilers.
 A task is 240 bytes in a snapshot, and 2,300 bytes in 47 objects on the heap. An initial heap of 3 GiB halved the pauses in one run at a load of 140, which is too little evidence for a rule in the launcher.
 
+### The farm on commit 48b5f69a
+
+One run each, on 32 idle cores unless stated.
+
+| Load | Result |
+| --- | --- |
+| `farm --large-tasks 400000 --restart-replicas`, 5,000 simulated workers | 12,519 completions per second. A small run's command: p50 24, p99 142, maximum 635 ms. Restart of all replicas: 16.0 s. |
+| `farm --runs 600 --failover`, 5,000 simulated workers | Cut off after 220 s, including the start of the cluster |
+| The same with 2,000 workers, on eight cores at a load of 80 to 130, slightly before that commit | 1,690,701 tasks, none rerun, at 7,506 per second. A command: p99 338, maximum 1,408 ms, and 1,427 ms during the failover. The 600 submissions took 17 s at the median and up to 31 s. Peak memory: 5,329 MiB. |
+| `coordinator`, 2,000 simulated workers | 17,751 completions per second at the median of five builds, where the fourth release had 13,251 on another machine |
+
+**The changes above gain nothing measurable in the farm.** Its rate is within the earlier range, and the restart is no faster than the earlier 15.7 s, so the separate threads for Raft's handshakes remain unproven at this size.
+The command of 635 ms is worse than any of the three earlier runs, and was not traced.
+
+### The simulation against real workers
+
+`farm --runs 8 --large-tasks 5000 --scale 0.3` with 96 one-slot workers on the same 32 cores, one run each. A real task writes one line.
+
+| | Simulated | Real |
+| --- | --- | --- |
+| Completions per second | 9,491 | 1,040 |
+| CPU time of the leader, and of each follower, for the whole run with its start, s | 93; 47, 49 | 136; 58, 59 |
+| A small run's command: p50, maximum, ms | 12, 71 | 48, 261 |
+| A short build, idle and saturated, p50, ms | 39, 36 | 125, 124 |
+
+The real workers saturate the machine, so their rate says nothing about the coordinator. The leader needs about 1.5 times the CPU time for the same tasks, in a peak that lasts nine times as long, so the simulated rates are optimistic.
+More than 96 real workers were not tried. With 4 real workers on loaded cores, a short build took 677 ms saturated and 108 ms idle, which was not investigated.
+
 ## The next limits
 
 1. **Completions.** All processes of the simulation together use about 1 ms of CPU time per task, so 25,000 per second would take 25 of the 32 shared cores. The control thread's 40 µs per task allow no more than that rate either.
    Much more needs the state divided by run, and specifications that travel with their assignments.
 2. **The restart.** It exceeds 8 s even with 210,000 tasks. Replicas could refuse workers until Raft has a leader, followers could defer theirs, and certificates could be verified by OpenSSL, as on workers (43% of that work is the JDK's signature check).
    The state's share needs finished runs to stay serialized until they are read, which would also cut the heap and the collector's work to a fraction.
-3. The collector's pauses, of 17 ms at the median and up to 157 ms on loaded cores.
-4. A command's two commits each wait for the earlier batches, one of which can take 50 ms.
+3. **A small run's slowest command.** The likely causes are the collector's pauses, of 17 ms at the median and up to 157 ms on loaded cores, and its two commits, which each wait for earlier batches of up to 50 ms.
+4. **Submissions share one window of chunks**, so with 600 at once each waits for most of the others.
