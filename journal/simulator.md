@@ -75,3 +75,6 @@ Both failures were traced, and are reruns that the checker does not know. Neithe
 
 - Seed 117,968: an attempt repeated a failure after the other writers of its files, was spared by the replacement of a source, and passed. That counts as the failure, which the old source may have caused, so the task runs again.
 - Seed 118,059: the verdict of a stepped task made it execute again, which ended a suspended test that it had listed.
+
+The checker now knows both, and both seeds pass. **At 9ef3eea8, all 100,000 seeds from 200,001 on passed.** Half had no option. `--reuse`, `--growth`, `--replays`, `--storage` and `--contention all`
+had 10,000 each, half of them with `--speculation --sharing --small-steps`.
