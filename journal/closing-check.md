@@ -17,6 +17,9 @@
 
 **The typical freeze is five times as fast as at 817b4cac, and takes twice as long as the baseline's**, which did not stop the tasks' clocks. [The cost of a stop](stop-cost.md#what-stands-in-the-way) says why.
 
+A small nightly (`--scale 0.01 --size-scale 0.1 --time-scale 0.2 --debug-link`, 3 GB, eight local workers, seeds 1 to 3, alternating) took 14.5, 11.0 and 11.8 s at 69ac3ce9, and 14.4, 11.1 and 11.4 s at 54197858.
+Its breakpoint froze in 23, 30 and 23 ms, against 98, 23 and 23. All passed their checks.
+
 ## Checks
 
 | Check | Commit | Result |
@@ -34,3 +37,12 @@
 Of the seven scripts, three show known issues, and one needs CMake 3.28. [Two](gdb-session.md) run gdb through `exec`, and [one](ninja-local-edges.md) expects an output that is now withheld.
 
 [Several bugs](untested-leads.md) that cost work, time or memory have neither a test nor a row among the known issues.
+
+## Checks that are looser than at 69ac3ce9
+
+A short review of the diffs, without running anything, found these. None changes a comparison of results, and none has been tightened again.
+
+- The simulator's `TransitionChecker` lets a stepping task's restored verdict change any task's phase in a paused run, and lets its verdict supersede any suspended task. **Both could hide a violation of a pause.**
+- Its progress timeout restarts with any slow computation, and under quotas with any task's first result. A permanent hang still fails, but temporary starvation can pass.
+- `DisturbedAttempts` accepts any reason that begins with gdb after an interrupted session, which could hide a needless rerun.
+- `FreezerTest`'s bound on processes leaves out zombies, so **a chain of forks that outruns the stop could pass it.** A bound on the forks during the stop would be strict.
